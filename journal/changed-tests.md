@@ -122,14 +122,14 @@ The same reader read the changed tests up to 8308ad18, the restorations named ab
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
-| `long_answer_and_service_outlast_a_short_fault_during_any_change` (seed 1422) | Yes, by its author's trace: it sampled one instant, within the drain's own handover | **Slightly weaker.** No failure is allowed in the 30 s, as before. If all chains are then pending, the answer gets one load and a second more. Nothing checks that the change, and not the fault, causes that load. **Since then,** it checks that, and a scenario without a fault [shows the former check wrong](bugs/simulator-seeds-outlast-limits.md) |
+| `long_stream_and_service_outlast_a_short_fault_during_any_change` (seed 1422) | Yes, by its author's trace: it sampled one instant, within the drain's own handover | **Slightly weaker.** No failure is allowed in the 30 s, as before. If all chains are then pending, the answer gets one load and a second more. Nothing checks that the change, and not the fault, causes that load. **Since then,** it checks that, and a scenario without a fault [shows the former check wrong](bugs/simulator-seeds-outlast-limits.md) |
 | `chain_alternates_between_wired_machines_and_isolated_wireless_clients` (seeds 900085, 1061) | Plausibly: no limit holds for every sequence of losses | **Its set-up was eased after a failure:** every node's view gets 15 s instead of 10. Service still needs 10 s, and the scenario's own assertions are unchanged. **Since restored,** after [a fix](bugs/simulator-seeds-outlast-limits.md) |
 | `service_returns_within_ninety_seconds_of_a_fault_during_any_change` (seed 900228) | For that seed, yes: completing would fail the endless answer | Stricter than in 9a8a042d, and two seeds pass by a fix. The exemption remains where no listed chain with all slots is usable, with no expected failure |
 | The drafter scenario (H60) | No | Restored: all slots, a running answer and a takeover onto the drafter's machine. **Not in full:** it keeps six machines, and starts a new answer before the second fault. **Since then,** a second scenario keeps one answer throughout, and [found a delay](bugs/path-check-delays-takeover.md) |
-| Epochs in running_answers.rs and leader_changes.rs (H70) | No | Restored: an exact epoch, which is 2 after the set-up. The drain on four machines is back for the answer of three hours. The scenario of 25 minutes and interrupted_changes.rs were not restored. **Since then,** a scenario of 25 minutes has the former change of sessions and an exact epoch |
+| Epochs in running_streams.rs and leader_changes.rs (H70) | No | Restored: an exact epoch, which is 2 after the set-up. The drain on four machines is back for the answer of three hours. The scenario of 25 minutes and interrupted_changes.rs were not restored. **Since then,** a scenario of 25 minutes has the former change of sessions and an exact epoch |
 | The draft model's gain; the laptop's speeds (H73) | No | The gain of 2.3 is restored. The speeds are fixed again, but **fitted to today's planner:** 1.9, 2.1 and 2.4 instead of 2.3 and 3.0 |
-| `wait_for_an_exited_stage_follows_the_age_of_its_answers`; the plan bound of an unreliable machine | The first never advanced the clock | Stricter |
-| `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` | Yes, it asserted zero slots | As strict, with an expected failure for the promise |
+| `wait_for_an_exited_stage_follows_the_age_of_its_streams`; the plan bound of an unreliable machine | The first never advanced the clock | Stricter |
+| `stream_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` | Yes, it asserted zero slots | As strict, with an expected failure for the promise |
 | Two scenarios of failed paths; the text of a shortfall; the key of a checked removal; absent_chains.rs | No | Unchanged for the default seeds, or adapted to a message or a signature |
 | `invalid_number_is_masked_or_fails_the_reply` | `09` now gives 9 | As strict: `013` is invalid, and a new test asserts the exact result for `09` |
 | `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use` | No | Stricter: one more case, and an expected failure |
@@ -177,7 +177,7 @@ A model that wrote none of these changes read every test, checker and tool that 
 | `tokenizer_of_a_node_without_layers_stays_within_the_overhead` | No | The same model and limit, and more steps. **It passes by a refusal:** the former test required the tokenizer on that budget |
 | `answer_of_three_hours_outlasts_a_change_...`, `reactivated_chain_serves_again_right_after_a_restart_of_all_voters` and the two tests of an answer that starts during a reactivation | Yes, they asserted a final drain for a context, or a drain that keeps the owner's memory | As strict for their new inputs. **Narrower:** a change of context on full machines no longer meets an answer of three hours, or a restart of all voters |
 | The simulator's streams and worker | They lacked the new moves | They follow the router. **Slightly easier:** machine 0 reports a refused connection at once for a dead first stage, also across a partition |
-| `answer_of_a_replaced_model_outlasts_a_pause` | No | It passes with its input, and the remainder is an expected failure. `run_commands` still exempts every pause after a replacement, without checking that memory is the cause |
+| `stream_of_a_replaced_model_outlasts_a_pause` | No | It passes with its input, and the remainder is an expected failure. `run_commands` still exempts every pause after a replacement, without checking that memory is the cause |
 | Seeds 1422 and 900085; `restart-with-many-sessions`; the drain of three hours | No | Stricter or restored. Seed 1422 keeps a narrower exemption |
 | `leader_whose_firewall_starts_later_commits_large_commands` (new) | No, it found a bug | **Its set-up was eased after it had failed.** That bug is an expected failure, whose cause was not confirmed |
 | The five pytest cases of commands beside an unreachable machine; `refused_connection_does_not_confirm_an_added_name` | Yes, they asserted [a regression](bugs/added-model-name-from-stale-view.md) | As strict, except in time: the cases of a removal and of an embedding model check that the command waits only at its notice, after 5 s. The refusal came after 15 s |
@@ -251,7 +251,7 @@ These entries are their author's, a model's. No input, limit or assertion was re
 | --- | --- |
 | `layers_move_from_second_copies_once_the_firewall_of_the_leader_starts` (new) | It has the original set-up of `leader_whose_firewall_starts_later_commits_large_commands`, in which only the creator has the model, and waits for the second copies. The round with two firewalls keeps a source on each machine, since those can hide both copies of a shard, which is a known bug |
 | `run_commands` | Its exemption now applies only to a pause after a change of context that already served, with the answer still running. It had also covered another model, and a change that took effect after the pause. The exempt case is the known bug of a replaced chain without spare memory |
-| `answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on two fleets to which the exemption cannot apply. A third, of six machines for six layers each, failed 8 of 600 seeds, and became an expected failure of [that bug](bugs/replaced-model-has-no-standby.md) |
+| `stream_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on two fleets to which the exemption cannot apply. A third, of six machines for six layers each, failed 8 of 600 seeds, and became an expected failure of [that bug](bugs/replaced-model-has-no-standby.md) |
 | `every_path_of_a_stage_that_cannot_fetch_is_published` | Unchanged, but its set-up is shared with two expected failures |
 
 **Fonts of the PDF tests.** `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` passed only on a machine with Latin Modern Math, with which Chromium leaves a gap after a root. `print_pdf` now allows only the Liberation and DejaVu families, which CI installs. That case expects `√(2)3` instead of `√(2) 3`, which has the same value. The whole file passes with and without Latin Modern on the machine.

@@ -14,4 +14,4 @@ pings before that, so the chain was neither faulty nor reloading. A successor of
 
 **Cost.** If the returned stage has lost its shards, the change waits for up to 60 s.
 
-**Test.** `change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetches`, and seeds 301 and 661 of `change_faults.rs`.
+**Test.** `change_is_not_planned_again_while_streams_wait_for_a_returned_stage_that_fetches`, and seeds 301 and 661 of `change_faults.rs`.

@@ -1,6 +1,6 @@
 # `drain` waits for long answers while a change of model is pending
 
-Status: open. `drain_moves_long_answers_to_a_standby_during_a_change_of_model` is an expected failure.
+Status: open. `drain_moves_long_streams_to_a_standby_during_a_change_of_model` is an expected failure.
 
 **Found by** a model-run tester, at abf0dd45.
 

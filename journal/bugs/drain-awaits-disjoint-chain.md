@@ -12,4 +12,4 @@ Status: fixed.
 
 **Changed test.** The scenario of an answer of three hours required that a drain on five machines lasts those three hours. It now keeps its assertions with a change of context, and the drain has those of the case with four machines.
 
-**Test.** `owner_gets_the_memory_of_a_long_answer_whose_successor_is_on_another_machine` in the simulator.
+**Test.** `owner_gets_the_memory_of_a_long_stream_whose_successor_is_on_another_machine` in the simulator.

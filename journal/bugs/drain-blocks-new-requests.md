@@ -22,10 +22,10 @@ it is admitted. Repeating the reactivation would keep a busy cluster from ever c
 **Cost.** In a busy cluster with answers of over a minute, a change takes about two answers' time in place of one.
 
 **Test.** `new_requests_are_served_within_two_minutes_of_the_start_of_a_drain` and
-`answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator. For the remainder,
-`answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.
+`stream_of_three_hours_outlasts_a_change_and_later_streams_do_not_postpone_it_again` in the simulator. For the remainder,
+`stream_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.
 
-**With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting` covers that. The limit for another model is documented, and `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.
+**With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_streams_keep_starting` covers that. The limit for another model is documented, and `stream_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.
 
 **Another context.** Stored pages depend only on the model and the tokens, so those answers can move too. Once the old chain is reactivated, the leader activates the new chain's plan, which lists the chains of both contexts.
 New answers belong to it, and move when the earlier ones have ended. Two things make that safe:
@@ -35,7 +35,7 @@ New answers belong to it, and move when the earlier ones have ended. Two things 
 
 The ordinary drain is still tried for 60 s first. Moving at once would block nobody, but would make every change of context final before its chain has loaded.
 
-`answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context` covers both directions and a later command. On three real nodes, an answer moved between contexts of 30,000 and 32,768 in each direction and equalled the reference, and the longest request took 60 s.
+`stream_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context` covers both directions and a later command. On three real nodes, an answer moved between contexts of 30,000 and 32,768 in each direction and equalled the reference, and the longest request took 60 s.
 The scenarios of the remainder, and two that need a final drain, now change the model instead of the context.
 
 **For another model no fix is possible.** An answer cannot continue on other weights, and the memory holds one model. So the change needs a moment without answers, and an answer that is running then either delays the new model's requests or ends.

@@ -22,5 +22,5 @@ integration test of five restarts lost its stream in 9 of 12 runs on overloaded 
 The replaced model's source does not reopen its file after a restart, so its stage needs the other nodes' copies.
 
 **Tests.** `restarted_stage_reloads_the_chain_of_a_replaced_model` in crates/layerpool/tests/operations/interrupted_changes.rs,
-`answers_outlast_a_freeze_during_which_the_planned_change_becomes_ready` in the simulator,
+`streams_outlast_a_freeze_during_which_the_planned_change_becomes_ready` in the simulator,
 and `drain_awaits_a_disconnected_stream_until_its_lease_ends` in crates/pipeline/src/stage/protocol/tests.rs.

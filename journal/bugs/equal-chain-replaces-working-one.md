@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `chain_with_an_answer_is_not_replaced_by_an_equal_one` in the simulator.
+**Test.** `chain_with_a_stream_is_not_replaced_by_an_equal_one` in the simulator.

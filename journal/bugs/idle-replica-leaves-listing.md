@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Later plans list such a chain and its standbys for longer, and for one plan even without a stream.
 
-**Test.** `answer_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_replaced`, which fails without either half of the fix.
+**Test.** `stream_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_replaced`, which fails without either half of the fix.

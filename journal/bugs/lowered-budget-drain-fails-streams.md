@@ -15,4 +15,4 @@ its layers: it could not load them again. The planner sees the budget in any cas
 
 **Cost.** The owner gets the memory back up to 60 s later if another stage stays away. A restarted process must obey the new budget, so after a restart of the reduced node itself (J47) the streams need their standby. In the simulator it takes them. That test was never seen to fail, so plans with standbys had probably fixed this already.
 
-**Test.** `answers_outlast_a_restart_of_another_stage_after_a_lowered_budget` and `answer_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget` in the simulator, and the case `faults-during-memory`.
+**Test.** `streams_outlast_a_restart_of_another_stage_after_a_lowered_budget` and `stream_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget` in the simulator, and the case `faults-during-memory`.

@@ -1,6 +1,6 @@
 # A loss during the load of a longer context does not bring back the former one
 
-Status: open, and shown only in the simulator. `former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one` is an expected failure.
+Status: open, and shown only in the simulator. `former_context_serves_after_a_loss_while_moved_streams_wait_for_a_longer_one` is an expected failure.
 
 **Found by** a model-run tester's reading of the code.
 

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** If the machine stays away, service returns up to 25 s later. An answer of the newest plan still gets 35 s.
 
-**Test.** `wait_for_an_exited_stage_follows_the_age_of_its_answers`. Its oldest answer has 130 s instead of 600, since the spares cause an improvement by then.
+**Test.** `wait_for_an_exited_stage_follows_the_age_of_its_streams`. Its oldest answer has 130 s instead of 600, since the spares cause an improvement by then.

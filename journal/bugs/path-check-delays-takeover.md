@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A repair does not wait for a check that has a silent end.
 
-**Test.** `answer_that_began_before_the_draft_model_moves_to_the_machine_of_its_drafter`.
+**Test.** `stream_that_began_before_the_draft_model_moves_to_the_machine_of_its_drafter`.

@@ -1,6 +1,6 @@
 # An answer of a replaced model had no standby
 
-Status: partly fixed. If the remaining machines cannot hold both models, the answer still fails. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` is an expected failure.
+Status: partly fixed. If the remaining machines cannot hold both models, the answer still fails. `stream_of_a_replaced_model_outlasts_a_pause_without_spare_memory` is an expected failure.
 
 **Found by** a model's review of the history (H38), and by the simulator's concurrent commands.
 
@@ -16,8 +16,8 @@ The new model's chain often has the memory that the standby needs. The planner i
 
 **Why the rest remains.** Without memory for both, either these answers fail, or every request for the selected model waits until they end. A few retryable errors cost less.
 
-The memory is also free only once the new model's own answers on those machines have ended. `answer_of_a_replaced_model_outlasts_a_pause_beside_long_answers_of_the_new_one` shows that wait, as an expected failure.
+The memory is also free only once the new model's own answers on those machines have ended. `stream_of_a_replaced_model_outlasts_a_pause_beside_long_streams_of_the_new_one` shows that wait, as an expected failure.
 
 **Cost.** Freeing the memory takes a further plan and one reload of the new model.
 
-**Tests.** `answer_of_a_replaced_model_outlasts_a_pause` and `answer_of_a_replaced_model_outlasts_the_loss_of_any_stage` in the simulator; `answer_of_a_replaced_model_moves_to_its_standby`.
+**Tests.** `stream_of_a_replaced_model_outlasts_a_pause` and `stream_of_a_replaced_model_outlasts_the_loss_of_any_stage` in the simulator; `answer_of_a_replaced_model_moves_to_its_standby`.

@@ -19,4 +19,4 @@ repair, and ended the waiting streams. A change that is no repair now waits whil
 **Cost.** `model set` and `drain` wait for that reload.
 
 **Tests.** `served_chain_returns_after_a_restart_during_a_fetch` and
-`change_is_not_planned_again_while_answers_wait_for_a_reload` in the simulator.
+`change_is_not_planned_again_while_streams_wait_for_a_reload` in the simulator.

@@ -1,6 +1,6 @@
 # A second command ended an added model's stream
 
-Status: partly fixed. Once the default model's former chain has ended, the stream still fails. `answer_outlasts_a_second_command_after_the_former_default_chain_has_ended` is an expected failure.
+Status: partly fixed. Once the default model's former chain has ended, the stream still fails. `stream_outlasts_a_second_command_after_the_former_default_chain_has_ended` is an expected failure.
 
 **Found by** a model-run tester, at abf0dd45 and 910bf054.
 
@@ -14,4 +14,4 @@ Status: partly fixed. Once the default model's former chain has ended, the strea
 
 **Cost.** The change takes longer: it waits for the added model's stream, and then drains again.
 
-**Test.** `draining_default_chain_serves_again_while_a_second_command_waits_for_the_answer`.
+**Test.** `draining_default_chain_serves_again_while_a_second_command_waits_for_the_stream`.

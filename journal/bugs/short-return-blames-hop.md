@@ -31,5 +31,5 @@ Deleting the whole record instead replaced the chain in 19 of 300 seeds, since g
 
 A model-run tester then showed on real processes that three freezes also count as three breaks of the link, which its stage reports. The leader ignores that report for 20 s after a suspension of either end.
 
-**Tests.** `answers_outlast_two_freezes_with_a_short_return_between_them` and `answers_outlast_three_freezes_with_short_returns_between_them` in the simulator.
+**Tests.** `streams_outlast_two_freezes_with_a_short_return_between_them` and `streams_outlast_three_freezes_with_short_returns_between_them` in the simulator.
 `three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` covers the penalty. `repeated_freezes_of_a_stage_fail_no_path` covers the three breaks on real processes.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a proposal commits up to 6 s later, and the faster chain may take a second plan.
 
-**Test.** `answer_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster` in the simulator. No test covers the measurements alone.
+**Test.** `stream_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster` in the simulator. No test covers the measurements alone.

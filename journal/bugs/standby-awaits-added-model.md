@@ -14,4 +14,4 @@ Status: fixed. With `drain`, it was a regression of [the standby of a replaced m
 
 **Cost.** `drain` also waits for the added model's streams. If the standby needs memory of the served model too, it waits for the answers. After a loss, the added model's streams fail in place of the default model's.
 
-**Tests.** `drain_moves_answers_to_a_standby_once_the_added_model_has_finished_its_own`, `drain_moves_no_working_answer_to_a_standby_that_needs_the_memory_of_an_added_model` and `standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model`.
+**Tests.** `drain_moves_streams_to_a_standby_once_the_added_model_has_finished_its_own`, `drain_moves_no_working_stream_to_a_standby_that_needs_the_memory_of_an_added_model` and `standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a takeover lowers the slots until a restoration, and reloads the later chains' machines.
 
-**Test.** `answer_continues_on_its_standby_after_a_change_of_sessions` in the simulator.
+**Test.** `stream_continues_on_its_standby_after_a_change_of_sessions` in the simulator.

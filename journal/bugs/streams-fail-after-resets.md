@@ -17,4 +17,4 @@ Status: fixed. Known as J99.
 
 **Cost.** A new value in the stages' reports. A drain waits 3 s longer for the streams of a client's node that has exited.
 
-**Tests.** `answer_outlasts_the_replacement_of_a_chain_whose_hop_keeps_breaking` in the simulator, and `only_a_lasting_refusal_denies_the_streams` in crates/pipeline.
+**Tests.** `stream_outlasts_the_replacement_of_a_chain_whose_hop_keeps_breaking` in the simulator, and `only_a_lasting_refusal_denies_the_streams` in crates/pipeline.

@@ -1,6 +1,6 @@
 # Streams failed during two concurrent commands
 
-Status: partly fixed. A standby that needs a drained machine or a lowered budget cannot take over, and `answer_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare` is an expected failure. [A replaced model has no standby](replaced-model-has-no-standby.md) is a separate bug.
+Status: partly fixed. A standby that needs a drained machine or a lowered budget cannot take over, and `stream_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare` is an expected failure. [A replaced model has no standby](replaced-model-has-no-standby.md) is a separate bug.
 
 **Found by** a model-run tester of the fixes, at f79753b3. A second one found the absent router, the draining stage and the lowered budget at 9a8a042d.
 
@@ -32,6 +32,6 @@ If the leader is itself a chain's only machine, no survivor could name its route
 
 **Why the rest cannot be fixed.** A machine that has given up its layers may not take them back, nor one load beyond a lowered budget: its owner was promised that memory. The answer may use only the chains that its plan listed when it was committed, and listing one for each set of machines that might leave takes exponentially many, each with its copies on disk.
 
-**A lead that was not reproduced.** A tester saw two answers fail once when a draining chain's first stage froze beside `model set --context`. `answer_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context` passed 400 seeds on the unchanged code. A freeze of over 35 s after the new context serves does fail them, which was [the replaced model's bug](replaced-model-has-no-standby.md).
+**A lead that was not reproduced.** A tester saw two answers fail once when a draining chain's first stage froze beside `model set --context`. `stream_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context` passed 400 seeds on the unchanged code. A freeze of over 35 s after the new context serves does fail them, which was [the replaced model's bug](replaced-model-has-no-standby.md).
 
 **Tests.** crates/control/src/simulation/scenarios/concurrent_commands.rs. Its first three scenarios passed seeds 0 to 1059. The one with three commands and a fault found the last rows in 12 of 3,000 seeds, and then passed them all.

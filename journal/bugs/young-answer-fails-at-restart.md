@@ -20,7 +20,7 @@ Either the takeover or those answers must yield, and a retry of an answer under 
 **Cost.** SIGTERM takes 0.3 s. A machine that shuts down for good under young answers stops its chain for 35 s, as under older ones.
 If the announcement is lost, the answers fail as before.
 
-**Test.** `young_stream_outlasts_a_restart_by_sigterm_beside_a_spare`, and `young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare`
-in the simulator. `young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare` shows the remainder, and is expected to fail.
+**Test.** `young_stream_outlasts_a_restart_by_sigterm_beside_a_spare`, and `young_stream_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare`
+in the simulator. `young_stream_keeps_its_plan_through_a_quick_restart_beside_a_spare` shows the remainder, and is expected to fail.
 
 **With [standby chains](../standby-chains.md).** A takeover ends no answer, so its age no longer matters, nor how the process ended. An answer whose plan lists no standby waits 35 s. The expected failure is now an ordinary test.

@@ -101,9 +101,9 @@ impl AccessChange {
     }
 
     pub fn is_applied(&self, committed: &State) -> bool {
-        let mut draft = committed.clone();
-        self.apply_to_state(&mut draft);
-        !draft.has_table_changes()
+        let mut next_state = committed.clone();
+        self.apply_to_state(&mut next_state);
+        !next_state.has_table_changes()
     }
 }
 
@@ -228,9 +228,9 @@ mod tests {
         let mut committed = Entry::default();
         for change in &changes {
             assert!(!change.is_applied(&committed), "{change:?}");
-            let mut draft = State::clone(&committed);
-            change.apply_to_state(&mut draft);
-            committed = committed.build_successor(draft, 1);
+            let mut next_state = State::clone(&committed);
+            change.apply_to_state(&mut next_state);
+            committed = committed.build_successor(next_state, 1);
         }
         assert!(changes.iter().all(|change| change.is_applied(&committed)));
         let view = AccessView::from(&*committed);
@@ -249,9 +249,9 @@ mod tests {
             )
         });
         let commit_change = |entry: &Entry, change: &AccessChange| {
-            let mut draft = State::clone(entry);
-            change.apply_to_state(&mut draft);
-            entry.build_successor(draft, 1)
+            let mut next_state = State::clone(entry);
+            change.apply_to_state(&mut next_state);
+            entry.build_successor(next_state, 1)
         };
         let base = commit_change(&Entry::default(), &first);
         let moved = commit_change(&commit_change(&base, &second), &first);

@@ -5,7 +5,7 @@
 use crate::{
     PlanRecord,
     chain_status::ChainStatus,
-    listing::{Listing, ListingId},
+    standby_set::{StandbySet, StandbySetId},
     state::State,
     table::{Table, TableDelta},
     view::is_chain_for,
@@ -73,7 +73,7 @@ define_placement! {
     /// Has the keys of `chains`. It is separate so that a change of phase does not resend the chain.
     statuses: ChainId => ChainStatus,
     /// Every chain in `chains` has at least one.
-    listings: ListingId => Listing,
+    standby_sets: StandbySetId => StandbySet,
     plans: u64 => PlanRecord,
     summary: () => PlacementSummary,
 }
@@ -155,7 +155,7 @@ impl Placement {
         assert!(active_epoch <= epoch, "plan {active_epoch} is active, and the newest is {epoch}");
         let status_ids = self.statuses.iter_rows().map(|(id, _)| id);
         assert!(self.chains.iter_rows().map(|(id, _)| id).eq(status_ids), "chains and statuses have different ids");
-        let listed_ids = Vec::from_iter(self.iter_open_listings().map(|listing| listing.chain_id));
+        let listed_ids = Vec::from_iter(self.iter_open_standby_sets().map(|set| set.chain_id));
         for (id, _, status) in self.list_chains() {
             assert!((id.epoch..=epoch).contains(&status.epoch), "the chain {id} has the plan {}", status.epoch);
             assert!(listed_ids.binary_search(&id).is_ok(), "the next plan would not list the chain {id}");

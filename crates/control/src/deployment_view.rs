@@ -1,7 +1,7 @@
 //! What the rest of a node may know about one deployment.
 
 use crate::{
-    ChainView, ListingView, PlanRecord,
+    ChainView, PlanRecord, StandbySetView,
     chain_status::ChainState,
     deployment::Deployment,
     members::{Members, is_alive},
@@ -21,10 +21,10 @@ pub struct DeploymentView {
     /// The chains in service, ordered by `ChainView::epoch`. Draining ones may have an earlier model.
     pub chains: Vec<ChainView>,
     /// The standbys of `chains`, and what earlier plans have listed.
-    pub listings: Vec<ListingView>,
+    pub standby_sets: Vec<StandbySetView>,
     /// The most recent plans, oldest first.
     pub plans: Vec<Arc<PlanRecord>>,
-    /// `listings` is complete for the plans from this epoch on.
+    /// `standby_sets` is complete for the plans from this epoch on.
     pub complete_epoch: u64,
 }
 
@@ -77,7 +77,7 @@ impl DeploymentView {
             workload: pending_workload.or(deployment.served.as_ref()).or(deployment.requested.as_ref()).cloned(),
             active_epoch,
             chains,
-            listings: deployment.iter_listings().collect(),
+            standby_sets: deployment.iter_standby_sets().collect(),
             plans: deployment.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
             complete_epoch: deployment.get_summary().complete_epoch,
         }
@@ -94,12 +94,12 @@ impl DeploymentView {
 
     /// Every chain on which a request of `plan` may run, unless some have left the history.
     pub fn list_plan_chains(&self, plan: &PlanRecord) -> Option<BTreeMap<ChainId, Chain>> {
-        (plan.epoch >= self.complete_epoch).then(|| plan.select_chains(&self.listings))
+        (plan.epoch >= self.complete_epoch).then(|| plan.select_chains(&self.standby_sets))
     }
 
     /// The standbys that are meant for the chain `id`.
     pub fn list_standbys(&self, id: ChainId) -> impl Iterator<Item = Chain> {
-        let listings = self.listings.iter().filter(move |listing| listing.chain_id == id && listing.is_current());
-        listings.flat_map(ListingView::list_standbys)
+        let standby_sets = self.standby_sets.iter().filter(move |set| set.chain_id == id && set.is_current());
+        standby_sets.flat_map(StandbySetView::list_standbys)
     }
 }

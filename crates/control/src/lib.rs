@@ -16,7 +16,6 @@ mod driver;
 mod fragments;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
-mod listing;
 mod members;
 mod merge;
 mod message;
@@ -31,6 +30,7 @@ mod shared_prompts;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
 mod simulation;
+mod standby_set;
 mod state;
 mod storage;
 mod table;
@@ -42,10 +42,10 @@ pub use added_models::{AddedModel, AddedModelView};
 pub use deployment_view::DeploymentView;
 pub use driver::is_planner_thread;
 pub use layerpool_planner::Workload;
-pub use listing::ListingView;
 pub use retained_models::RetainedModel;
 pub use retired_chains::ChainSummary;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
+pub use standby_set::StandbySetView;
 pub use storage::{ReleasedAccess, StorageError, UnstoredState, migrate_state};
 pub use view::*;
 

@@ -252,9 +252,9 @@ mod tests {
     use layerpool_types::{Chain, ContentHash, KeyKind};
 
     fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
-        let mut draft = State::clone(entry);
-        change(&mut draft);
-        entry.build_successor(draft, 1)
+        let mut next_state = State::clone(entry);
+        change(&mut next_state);
+        entry.build_successor(next_state, 1)
     }
 
     #[test]

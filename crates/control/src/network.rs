@@ -211,13 +211,13 @@ mod tests {
     use layerpool_transport::testing::create_loopback_cluster;
 
     fn build_reply(byte_count: usize) -> Message {
-        let mut draft = State::default();
-        draft
+        let mut next_state = State::default();
+        next_state
             .placements
             .entry(Default::default())
             .or_default()
             .update_summary(|summary| summary.problem = "x".repeat(byte_count));
-        let entry = Entry::default().build_successor(draft, 1);
+        let entry = Entry::default().build_successor(next_state, 1);
         Message::FetchReply {
             start_id: 0,
             version: entry.version,

@@ -43,33 +43,34 @@ impl ReportedVersions {
         self.versions.insert(node, version);
     }
 
-    /// Adds the chains of `committed` that `draft` lacks, and deletes those that can no longer run.
-    pub fn update_retired_chains(&self, committed: &State, draft: &mut State) {
+    /// Adds the chains of `committed` that `next_state` lacks, and deletes those that can no longer run.
+    pub fn update_retired_chains(&self, committed: &State, next_state: &mut State) {
         for (id, chain) in committed.retired_chains.iter_rows() {
             let has_applied = |version: &Version| {
                 version.generation == committed.version.generation
                     && Some(version.index) >= committed.retired_chains.get_changed_index(&id)
             };
-            if self.is_lost(draft, id, chain)
+            if self.is_lost(next_state, id, chain)
                 || chain.nodes.iter().filter_map(|node| self.versions.get(node)).any(has_applied)
             {
-                draft.retired_chains.remove_row(&id);
+                next_state.retired_chains.remove_row(&id);
             }
         }
-        if draft.placements.values().any(|placement| placement.chains.has_changes()) {
-            let remaining_ids = BTreeSet::from_iter(list_chains(draft).map(|(id, ..)| id));
+        if next_state.placements.values().any(|placement| placement.chains.has_changes()) {
+            let remaining_ids = BTreeSet::from_iter(list_chains(next_state).map(|(id, ..)| id));
             for (id, added_name, chain) in list_chains(committed).filter(|(id, ..)| !remaining_ids.contains(id)) {
                 let chain = ChainSummary::new(added_name, chain);
-                if !self.is_lost(draft, id, &chain) {
-                    draft.retired_chains.insert_row(id, chain);
+                if !self.is_lost(next_state, id, &chain) {
+                    next_state.retired_chains.insert_row(id, chain);
                 }
             }
         }
-        let silent_chains = list_chains(committed)
-            .filter(|(id, _, chain)| self.is_declared_off(draft, *id, chain.stages.iter().map(|stage| &stage.node)));
+        let silent_chains = list_chains(committed).filter(|(id, _, chain)| {
+            self.is_declared_off(next_state, *id, chain.stages.iter().map(|stage| &stage.node))
+        });
         let lost_chain_ids = BTreeSet::from_iter(silent_chains.map(|(id, ..)| id));
-        if draft.summary.get_row(&()).is_some_and(|summary| summary.lost_chain_ids != lost_chain_ids) {
-            draft.update_summary(|summary| summary.lost_chain_ids = lost_chain_ids);
+        if next_state.summary.get_row(&()).is_some_and(|summary| summary.lost_chain_ids != lost_chain_ids) {
+            next_state.update_summary(|summary| summary.lost_chain_ids = lost_chain_ids);
         }
     }
 

@@ -77,9 +77,9 @@ mod tests {
     }
 
     fn commit_change(entry: &Entry, change: &AccessChange) -> Entry {
-        let mut draft = State::clone(entry);
-        change.apply_to_state(&mut draft);
-        entry.build_successor(draft, 1)
+        let mut next_state = State::clone(entry);
+        change.apply_to_state(&mut next_state);
+        entry.build_successor(next_state, 1)
     }
 
     fn list_text_sizes(state: &State) -> Vec<(&str, usize)> {

@@ -107,7 +107,7 @@ impl Header {
 pub struct Summary {
     pub indispensable_nodes: Vec<NodeId>,
     pub slowdowns: BTreeMap<NodeId, Slowdown>,
-    /// A hash of the listings and the declarations for which backups were last assigned.
+    /// A hash of the standby sets and the declarations for which backups were last assigned.
     pub backup_key: Option<ContentHash>,
     /// The chains of which no node has reported since `layerpool recover` declared the absent machines as off.
     #[serde(default)]
@@ -307,13 +307,13 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Seals `draft`, an edited copy of this entry, as its successor in `term`.
-    pub fn build_successor(&self, mut draft: State, term: u64) -> Entry {
-        draft.version.voter_epoch += u64::from(draft.header.voters != self.header.voters);
-        draft.version.index += 1;
-        draft.version.term = term;
-        draft.stamp_changes();
-        draft.into()
+    /// Seals `next_state`, an edited copy of this entry, as its successor in `term`.
+    pub fn build_successor(&self, mut next_state: State, term: u64) -> Entry {
+        next_state.version.voter_epoch += u64::from(next_state.header.voters != self.header.voters);
+        next_state.version.index += 1;
+        next_state.version.term = term;
+        next_state.stamp_changes();
+        next_state.into()
     }
 
     #[cfg(any(test, fuzzing))]
@@ -348,11 +348,11 @@ mod tests {
     use proptest::prelude::*;
 
     fn add_node(entry: &Entry, index: u8) -> Entry {
-        let mut draft = State::clone(entry);
-        draft
+        let mut next_state = State::clone(entry);
+        next_state
             .nodes
             .insert_row(NodeId([index; 32]), NodeRecord { name: format!("node-{index}"), ..NodeRecord::default() });
-        entry.build_successor(draft, 1)
+        entry.build_successor(next_state, 1)
     }
 
     #[test]

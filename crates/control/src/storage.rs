@@ -142,9 +142,9 @@ mod tests {
         assert!(Storage::new(directory.path(), CLUSTER_ID).load_state().unwrap().is_none());
         let node = NodeId([7; 32]);
         let mut expected = DurableState::create_cluster(node);
-        let mut draft = State::clone(&expected.committed);
-        draft.nodes.insert_row(node, NodeRecord { name: "desktop".into(), ..NodeRecord::default() });
-        expected.accepted = expected.committed.build_successor(draft, 3);
+        let mut next_state = State::clone(&expected.committed);
+        next_state.nodes.insert_row(node, NodeRecord { name: "desktop".into(), ..NodeRecord::default() });
+        expected.accepted = expected.committed.build_successor(next_state, 3);
         (expected.term, expected.voted_for) = (4, Some(node));
         Storage::new(directory.path(), CLUSTER_ID).save_state(&expected).unwrap();
 
@@ -163,10 +163,10 @@ mod tests {
         assert_eq!(load_state().build_admission(old_secret), Admission::from_secret(old_secret));
 
         let StoredState { mut storage, mut durable, .. } = load_state();
-        let mut draft = State::clone(&durable.committed);
-        draft.nodes.insert_row(removed, NodeRecord { is_removed: true, ..NodeRecord::default() });
-        draft.header.rotated_secret = Some(new_secret);
-        durable.committed = durable.committed.build_successor(draft, 1);
+        let mut next_state = State::clone(&durable.committed);
+        next_state.nodes.insert_row(removed, NodeRecord { is_removed: true, ..NodeRecord::default() });
+        next_state.header.rotated_secret = Some(new_secret);
+        durable.committed = durable.committed.build_successor(next_state, 1);
         durable.accepted = durable.committed.clone();
         storage.save_state(&durable).unwrap();
         drop(storage);

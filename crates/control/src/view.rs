@@ -1,7 +1,7 @@
 //! What the rest of a node may know about the cluster's committed state.
 
 use crate::{
-    AccessView, DeploymentView, ListingView, ModelState, Revision,
+    AccessView, DeploymentView, ModelState, Revision, StandbySetView,
     chain_status::ChainStatus,
     members::{Members, is_alive},
     state::State,
@@ -47,7 +47,7 @@ pub struct ControlView {
     /// The chains in service, ordered by `ChainView::epoch`.
     pub chains: Vec<ChainView>,
     /// The standbys of those chains, and what earlier plans have listed.
-    pub listings: Vec<ListingView>,
+    pub standby_sets: Vec<StandbySetView>,
     /// The nodes that have the draft model of `ModelState::get_current`.
     pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
     pub added_models: Vec<crate::AddedModelView>,
@@ -235,10 +235,9 @@ impl PlanRecord {
         format!("{:.16}", ContentHash::hash_value(&(self.epoch, self.unix_seconds, &self.reason, chains)))
     }
 
-    pub(crate) fn select_chains(&self, listings: &[ListingView]) -> BTreeMap<ChainId, Chain> {
-        let own =
-            listings.iter().filter(|listing| listing.is_in_plan(self.epoch) && self.has_same_model(&listing.chain));
-        own.flat_map(ListingView::list_chains).map(|chain| (chain.compute_id(), chain)).collect()
+    pub(crate) fn select_chains(&self, standby_sets: &[StandbySetView]) -> BTreeMap<ChainId, Chain> {
+        let own = standby_sets.iter().filter(|set| set.is_in_plan(self.epoch) && self.has_same_model(&set.chain));
+        own.flat_map(StandbySetView::list_chains).map(|chain| (chain.compute_id(), chain)).collect()
     }
 
     pub(crate) fn has_same_model(&self, chain: &Chain) -> bool {
@@ -293,7 +292,7 @@ pub(crate) fn build_view(
     let gossip = leader.is_none().then_some(members);
     let mut deployments = Vec::from_iter(deployments.map(|each| DeploymentView::new(&each, gossip, is_confirmed)));
     deployments[0].chains.retain(|_| !is_removed);
-    let DeploymentView { workload, active_epoch, chains, listings, plans, .. } = deployments[0].clone();
+    let DeploymentView { workload, active_epoch, chains, standby_sets, plans, .. } = deployments[0].clone();
     let pool_summary = state.summary.get_row(&()).cloned().unwrap_or_default();
     let summary = state.get_default_placement().get_summary();
     let mut view = ControlView {
@@ -308,7 +307,7 @@ pub(crate) fn build_view(
         requested_workload: state.get_requested_workload().cloned(),
         model: state.get_model().cloned(),
         chains,
-        listings,
+        standby_sets,
         added_revisions: (state.added_models.iter_rows())
             .map(|(_, model)| (ModelNameHash::new(&model.name), model.revision))
             .collect(),

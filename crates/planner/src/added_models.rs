@@ -107,29 +107,29 @@ fn search_layout(
             && node.availability == Availability::Available
             && (allows_penalty || context.get_node_penalty(**id) < IMPROVEMENT_PENALTY_LIMIT)
     });
-    let vacancies = nodes.filter_map(|(&id, node)| {
+    let capacities = nodes.filter_map(|(&id, node)| {
         let draining_bytes = sum_assigned_bytes(&added.draining_stages, id) * u64::from(!awaits_memory);
         let used_disk_bytes = node.other_model_disk_bytes + context.workload.profile.metadata_bytes;
-        Some(Vacancy {
+        Some(FreeCapacity {
             node: id,
             memory_bytes: get_usable_bytes(node.budget_bytes).saturating_sub(draining_bytes),
             disk_bytes: node.disk_budget_bytes.saturating_sub(used_disk_bytes),
-            runs_default_model: added.shared_nodes.contains(&id),
+            is_shared: added.shared_nodes.contains(&id),
             bytes_per_second: node.speed?.read_bytes_per_second,
         })
     });
     let has_path = |left, right| context.get_usable_hop((left, right)).is_some();
-    let stages = place_added_model(context.workload, &Vec::from_iter(vacancies), has_path)?;
+    let stages = place_added_model(context.workload, &Vec::from_iter(capacities), has_path)?;
     Some(ChainLayout { slot_count: context.workload.session_count, stages })
 }
 
 /// What a node can give to an added model.
 #[derive(Clone, Copy, Debug)]
-pub struct Vacancy {
+pub struct FreeCapacity {
     pub node: NodeId,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
-    pub runs_default_model: bool,
+    pub is_shared: bool,
     /// Of a decode step's reads.
     pub bytes_per_second: u64,
 }
@@ -137,23 +137,23 @@ pub struct Vacancy {
 /// One machine if any can hold the model, and otherwise the fewest. `has_path` says whether two nodes can be linked.
 pub fn place_added_model(
     workload: &Workload,
-    vacancies: &[Vacancy],
+    capacities: &[FreeCapacity],
     has_path: impl Fn(NodeId, NodeId) -> bool,
 ) -> Option<Vec<Stage>> {
     let layer_count = workload.profile.layers.len() as u32;
     [false, true].into_iter().find_map(|may_share| {
-        let mut vacancies = Vec::from_iter(vacancies.iter().filter(|vacancy| may_share || !vacancy.runs_default_model));
-        vacancies.sort_by_key(|vacancy| Reverse(vacancy.bytes_per_second));
-        let mut whole_stages = vacancies.iter().filter_map(|vacancy| fit_stage(workload, vacancy, 0, layer_count));
+        let mut capacities = Vec::from_iter(capacities.iter().filter(|capacity| may_share || !capacity.is_shared));
+        capacities.sort_by_key(|capacity| Reverse(capacity.bytes_per_second));
+        let mut whole_stages = capacities.iter().filter_map(|capacity| fit_stage(workload, capacity, 0, layer_count));
         if let Some(stage) = whole_stages.next() {
             return Some(vec![stage]);
         }
-        vacancies.sort_by_key(|vacancy| (vacancy.runs_default_model, Reverse(vacancy.memory_bytes)));
+        capacities.sort_by_key(|capacity| (capacity.is_shared, Reverse(capacity.memory_bytes)));
         let (mut stages, mut first_layer) = (Vec::<Stage>::new(), 0);
-        for vacancy in vacancies {
-            if stages.iter().all(|stage| has_path(stage.node, vacancy.node)) {
+        for capacity in capacities {
+            if stages.iter().all(|stage| has_path(stage.node, capacity.node)) {
                 let mut counts = (1..=layer_count - first_layer).rev();
-                stages.extend(counts.find_map(|count| fit_stage(workload, vacancy, first_layer, count)));
+                stages.extend(counts.find_map(|count| fit_stage(workload, capacity, first_layer, count)));
                 first_layer = stages.last().map_or(0, |stage| stage.get_layers().end);
             }
         }
@@ -161,12 +161,12 @@ pub fn place_added_model(
     })
 }
 
-fn fit_stage(workload: &Workload, vacancy: &Vacancy, first_layer: u32, layer_count: u32) -> Option<Stage> {
+fn fit_stage(workload: &Workload, capacity: &FreeCapacity, first_layer: u32, layer_count: u32) -> Option<Stage> {
     let (profile, layers) = (&workload.profile, first_layer..first_layer + layer_count);
     let memory = compute_stage_memory(profile, layers, workload.session_count, workload.context_tokens);
-    let stage = Stage::new(vacancy.node, first_layer, layer_count, memory);
-    let fits = memory.get_total_bytes() <= vacancy.memory_bytes
-        && sum_shard_disk_bytes(profile, stage.list_shards(profile.layers.len() as u32)) <= vacancy.disk_bytes;
+    let stage = Stage::new(capacity.node, first_layer, layer_count, memory);
+    let fits = memory.get_total_bytes() <= capacity.memory_bytes
+        && sum_shard_disk_bytes(profile, stage.list_shards(profile.layers.len() as u32)) <= capacity.disk_bytes;
     fits.then_some(stage)
 }
 
@@ -186,15 +186,15 @@ mod tests {
             context_tokens: 64,
             forced_placement: None,
         };
-        let vacancies = machines.iter().zip(0..).map(|(&(layer_count, runs_default_model), index)| Vacancy {
+        let capacities = machines.iter().zip(0..).map(|(&(layer_count, is_shared), index)| FreeCapacity {
             node: NodeId([index; 32]),
             memory_bytes: (layer_count << 30) + (1 << 20),
             disk_bytes: 0,
-            runs_default_model,
+            is_shared,
             bytes_per_second: index.into(),
         });
         let has_path = |left, right| ![left, right].contains(&NodeId([isolated_index; 32]));
-        let stages = place_added_model(&workload, &Vec::from_iter(vacancies), has_path)?;
+        let stages = place_added_model(&workload, &Vec::from_iter(capacities), has_path)?;
         Some(stages.iter().map(|stage| (stage.node.0[0], stage.layer_count)).collect())
     }
 

@@ -43,7 +43,7 @@ mod standby;
 mod traffic;
 mod validation;
 
-pub use added_models::{AddedInputs, Vacancy, decide_added_change, place_added_model};
+pub use added_models::{AddedInputs, FreeCapacity, decide_added_change, place_added_model};
 pub use backup::assign_backups;
 pub use context::list_hops;
 pub use cost::predict_tokens_per_second;

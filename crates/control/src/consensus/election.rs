@@ -111,12 +111,12 @@ impl Consensus {
                 votes.insert(voter);
                 if voters.has_quorum(|voter| votes.contains(voter)) {
                     let markers = std::mem::take(&mut campaign.markers);
-                    let mut draft = State::clone(&accepted);
+                    let mut next_state = State::clone(&accepted);
                     if campaign.may_lack_plans {
-                        self.skip_epochs(&mut draft.header);
+                        self.skip_epochs(&mut next_state.header);
                     }
                     self.may_lack_plans = false;
-                    self.become_leader(now, markers, draft);
+                    self.become_leader(now, markers, next_state);
                 }
             }
             _ => {}

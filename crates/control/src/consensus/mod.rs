@@ -169,9 +169,9 @@ pub struct Consensus {
 impl DurableState {
     /// The state of a new cluster whose only voter is `creator`.
     pub fn create_cluster(creator: NodeId) -> Self {
-        let mut draft = State::default();
-        draft.header.voters.current.insert(creator);
-        let entry = Entry::default().build_successor(draft, 0);
+        let mut next_state = State::default();
+        next_state.header.voters.current.insert(creator);
+        let entry = Entry::default().build_successor(next_state, 0);
         Self { accepted: entry.clone(), committed: entry, ..Self::default() }
     }
 
@@ -369,15 +369,15 @@ impl Consensus {
     }
 
     fn start_generation(&mut self, now: Duration, replaced_generation: u64) {
-        let mut draft = State::clone(&self.durable.accepted);
+        let mut next_state = State::clone(&self.durable.accepted);
         let random_value = u64::from(self.random.random::<u32>() >> (u32::BITS - GENERATION_RANDOM_BIT_COUNT));
         // Of two recoveries that know nothing of each other, the later one wins.
         let time = self.unix_seconds.max((replaced_generation >> GENERATION_RANDOM_BIT_COUNT) + 1);
-        draft.version.generation = time << GENERATION_RANDOM_BIT_COUNT | random_value;
-        draft.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
-        draft.header.leader = None;
+        next_state.version.generation = time << GENERATION_RANDOM_BIT_COUNT | random_value;
+        next_state.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
+        next_state.header.leader = None;
         self.may_lack_plans = true;
-        let entry = self.durable.accepted.build_successor(draft, self.durable.term);
+        let entry = self.durable.accepted.build_successor(next_state, self.durable.term);
         self.durable.accepted = entry.clone();
         self.set_committed(entry);
         (self.confirmation, self.role, self.election_deadline) = (None, Role::Follower, now);

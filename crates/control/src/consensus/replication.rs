@@ -81,10 +81,10 @@ impl Consensus {
         self.get_leader_term().is_some() && self.durable.accepted.version == self.durable.committed.version
     }
 
-    /// Replicates `draft`, an edited copy of the accepted state, as the next entry.
-    pub fn propose_state(&mut self, now: Duration, mut draft: State) {
-        draft.header.leader = Some(self.id);
-        self.durable.accepted = self.durable.accepted.build_successor(draft, self.durable.term);
+    /// Replicates `next_state`, an edited copy of the accepted state, as the next entry.
+    pub fn propose_state(&mut self, now: Duration, mut next_state: State) {
+        next_state.header.leader = Some(self.id);
+        self.durable.accepted = self.durable.accepted.build_successor(next_state, self.durable.term);
         self.mark_dirty();
         let entry = self.durable.accepted.compute_delta(self.durable.committed.version);
         self.broadcast_append(now, Some(entry));
@@ -109,14 +109,14 @@ impl Consensus {
         }
     }
 
-    /// `draft` becomes the first entry of the term.
-    pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>, draft: State) {
+    /// `next_state` becomes the first entry of the term.
+    pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>, next_state: State) {
         let build_follower = |(node, marker)| (node, Follower { marker: Some(marker), ..Follower::default() });
         let followers = markers.into_iter().map(build_follower).collect();
         let chosen_voters = self.durable.accepted.header.voters.current.clone();
         self.role =
             Role::Leader(Leadership { broadcast_time: now, round: 0, chosen_voters, followers, start_time: now });
-        self.propose_state(now, draft);
+        self.propose_state(now, next_state);
     }
 
     pub(super) fn advance_leadership(&mut self, now: Duration) {

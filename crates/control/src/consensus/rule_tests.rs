@@ -19,10 +19,10 @@ struct Voter {
 impl Voter {
     /// A follower in term 1, with `FIRST` and `SECOND` as the other current voters.
     fn new(is_confirmed: bool, outgoing: &[NodeId]) -> Self {
-        let mut draft = State::default();
-        draft.header.voters =
+        let mut next_state = State::default();
+        next_state.header.voters =
             VoterSet { current: [LOCAL, FIRST, SECOND].into(), outgoing: outgoing.iter().copied().collect() };
-        let entry = Entry::default().build_successor(draft, 1);
+        let entry = Entry::default().build_successor(next_state, 1);
         let durable = DurableState {
             term: 1,
             voted_for: None,
@@ -253,9 +253,9 @@ fn leader_steps_down_if_only_its_heartbeats_arrive() {
 #[test]
 fn leader_steps_down_once_its_removal_commits() {
     let mut voter = Voter::create_leader();
-    let mut draft = State::clone(voter.consensus.get_accepted());
-    draft.header.voters.current = [FIRST].into();
-    voter.consensus.propose_state(voter.now, draft);
+    let mut next_state = State::clone(voter.consensus.get_accepted());
+    next_state.header.voters.current = [FIRST].into();
+    voter.consensus.propose_state(voter.now, next_state);
     voter.acknowledge_newest_entry(FIRST);
     assert!(voter.consensus.get_committed().header.voters.is_only_voter(FIRST) && !voter.is_leader());
 }
@@ -313,9 +313,9 @@ fn recovery_skips_epochs_and_ignores_the_former_generation() {
 fn append_of_a_history_that_depends_on_a_removed_node_is_not_accepted() {
     let mut voter = Voter::new(true, &[]);
     let mut recovered = State::clone(voter.consensus.get_committed());
-    let mut draft = recovered.clone();
-    draft.nodes.insert_row(THIRD, crate::NodeRecord { is_removed: true, ..Default::default() });
-    let removal = voter.consensus.get_committed().build_successor(draft, 1);
+    let mut next_state = recovered.clone();
+    next_state.nodes.insert_row(THIRD, crate::NodeRecord { is_removed: true, ..Default::default() });
+    let removal = voter.consensus.get_committed().build_successor(next_state, 1);
     voter.consensus.handle_committed_delta(voter.now, *removal.compute_delta(Version::default()));
     recovered.version.generation = 1;
     recovered.header.voters.outgoing = [THIRD].into();

@@ -46,9 +46,9 @@ fn get_id(index: usize) -> NodeId {
 impl Cluster {
     fn new(seed: u64, node_count: usize, defect: Option<Defect>) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut draft = State::default();
-        draft.header.voters.current = (0..if node_count >= 5 { 5 } else { 3 }).map(get_id).collect();
-        let entry = Entry::default().build_successor(draft, 0);
+        let mut next_state = State::default();
+        next_state.header.voters.current = (0..if node_count >= 5 { 5 } else { 3 }).map(get_id).collect();
+        let entry = Entry::default().build_successor(next_state, 0);
         let disk = DurableState {
             term: 0,
             voted_for: None,
@@ -162,15 +162,15 @@ impl Cluster {
         let nodes: Vec<NodeId> = (0..self.machines.len()).map(get_id).collect();
         let consensus = &mut self.machines[index].consensus;
         if consensus.can_propose() {
-            let mut draft = State::clone(consensus.get_committed());
-            draft.header.clock_milliseconds = self.random.random();
-            let voters = &mut draft.header.voters;
+            let mut next_state = State::clone(consensus.get_committed());
+            next_state.header.clock_milliseconds = self.random.random();
+            let voters = &mut next_state.header.voters;
             if std::mem::take(&mut voters.outgoing).is_empty() && self.random.random_bool(0.1) {
                 let voter_count = if nodes.len() >= 5 && self.random.random() { 5 } else { 3 };
                 let chosen = nodes.choose_multiple(&mut self.random, voter_count).copied().collect();
                 voters.outgoing = std::mem::replace(&mut voters.current, chosen);
             }
-            consensus.propose_state(self.now, draft);
+            consensus.propose_state(self.now, next_state);
         }
     }
 

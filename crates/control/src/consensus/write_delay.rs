@@ -52,10 +52,10 @@ mod tests {
             let mut state = State::default();
             (0..node_count).for_each(|index| state.nodes.insert_row(NodeId([index; 32]), NodeRecord::default()));
             let old = Entry::default().build_successor(state, 1);
-            let mut draft = State::clone(&old);
-            change(&mut draft);
-            draft.update_summary(|summary| summary.indispensable_nodes.push(NodeId([1; 32])));
-            compute_write_delay(NodeId([0; 32]), &old, &old.build_successor(draft, 1)).as_secs()
+            let mut next_state = State::clone(&old);
+            change(&mut next_state);
+            next_state.update_summary(|summary| summary.indispensable_nodes.push(NodeId([1; 32])));
+            compute_write_delay(NodeId([0; 32]), &old, &old.build_successor(next_state, 1)).as_secs()
         };
         assert_eq!([32, 132].map(|node_count| compute_seconds(node_count, |state| state.header.epoch += 1)), [0, 10]);
         assert_eq!(compute_seconds(132, |state| state.cache_generation.insert_row((), 1)), 0);

@@ -3,7 +3,7 @@
 
 use super::{
     Step,
-    health::Health,
+    node_health::NodeMonitor,
     preconditions::{Preconditions, adds_slots},
     succession::Replacement,
     timer::Timer,
@@ -59,7 +59,7 @@ impl Candidate {
             }
         }
         let is_independent = replacements.iter().all(|replacement| preconditions.is_independent(&replacement.replaced));
-        let deadline = step.now + Timer::BudgetReplyTimeout * step.draft.get_timeout_factor();
+        let deadline = step.now + Timer::BudgetReplyTimeout * step.next_state.get_timeout_factor();
         Self { id, workload, replacements, is_independent, preconditions, parts, deadline, retry_due: step.now }
     }
 
@@ -110,7 +110,7 @@ impl Candidate {
     pub fn request_replies(&mut self, step: &mut Step) {
         let is_retry_due = step.now >= self.retry_due;
         if is_retry_due {
-            self.retry_due = step.now + Timer::BudgetRetryInterval * step.draft.get_timeout_factor();
+            self.retry_due = step.now + Timer::BudgetRetryInterval * step.next_state.get_timeout_factor();
         }
         for (node, part) in self.parts.iter_mut().filter(|(_, part)| part.reply.is_none()) {
             if step.now >= self.deadline {
@@ -124,7 +124,7 @@ impl Candidate {
 
     /// Returns the replacements to commit now, and records the budgets that their nodes declared. Excludes the nodes
     /// that have not accepted their part.
-    pub fn take_accepted(&mut self, step: &mut Step, health: &mut Health) -> Vec<Replacement> {
+    pub fn take_accepted(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor) -> Vec<Replacement> {
         let is_decided = |replacement: &Replacement| {
             replacement.standbys.len() == replacement.added.len()
                 && list_stages(replacement).all(|stage| self.parts[&stage.node].reply.is_some())
@@ -138,14 +138,17 @@ impl Candidate {
             match self.parts[&node].reply.clone().expect("the replacement is decided") {
                 Ok(budget_bytes) => _ = budgets.insert(node, budget_bytes),
                 Err(reason) => {
-                    tracing::info!("{} did not accept its part of a plan: {reason}", step.draft.get_node_name(&node));
-                    health.exclude_node(step, node, Timer::BudgetExclusion, None, reason);
+                    tracing::info!(
+                        "{} did not accept its part of a plan: {reason}",
+                        step.next_state.get_node_name(&node)
+                    );
+                    node_monitor.exclude_node(step, node, Timer::BudgetExclusion, None, reason);
                 }
             }
         }
         decided.retain(|replacement| list_stages(replacement).all(|stage| budgets.contains_key(&stage.node)));
         for stage in decided.iter().flat_map(list_stages) {
-            step.draft.nodes.update_row(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
+            step.next_state.nodes.update_row(stage.node, |record| record.budget_bytes = budgets[&stage.node]);
         }
         decided
     }

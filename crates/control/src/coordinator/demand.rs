@@ -1,6 +1,6 @@
 //! Turns the first stages' request counts into the `SlotDemand` that the planner follows.
 
-use super::{Step, timer::Timer, verdict::Verdicts};
+use super::{Step, chain_health::ChainMonitor, timer::Timer};
 use layerpool_planner::SlotDemand;
 use layerpool_types::{ChainReport, ChainUsage};
 use std::time::Duration;
@@ -34,21 +34,21 @@ impl DemandMeter {
         Self { update_time: now, period: None, peak_request_count: 0, peak_start_time: now }
     }
 
-    pub fn update_demand(&mut self, step: &mut Step, verdicts: &Verdicts) {
+    pub fn update_demand(&mut self, step: &mut Step, chain_monitor: &ChainMonitor) {
         // A leader that was frozen has observed nothing meanwhile.
         let elapsed = (step.now - std::mem::replace(&mut self.update_time, step.now)).min(Timer::MaxEntryInterval * 2);
-        let Some(session_count) = step.draft.get_served_workload().map(|workload| workload.session_count) else {
+        let Some(session_count) = step.next_state.get_served_workload().map(|workload| workload.session_count) else {
             return;
         };
         let slot_count: u32 = step.deployment.list_target_chains().map(|(_, chain, _)| chain.slot_count).sum();
-        let loads = list_loads(step, verdicts);
+        let loads = list_loads(step, chain_monitor);
         let request_count: u32 = loads.iter().map(|load| load.running_count + load.queued_count).sum();
         let has_queue = request_count > slot_count && loads.iter().any(|load| load.queued_count > 0)
             || request_count > MAX_SESSIONS_PER_SLOT * slot_count;
         let lasting_count = self.record_sample(elapsed, has_queue.then_some(request_count));
         self.peak_request_count = self.peak_request_count.max(request_count);
 
-        let committed = step.draft.policy.get_row(&()).and_then(|policy| policy.demand);
+        let committed = step.next_state.policy.get_row(&()).and_then(|policy| policy.demand);
         // A command that lowers the sessions also ends the added chains, and no demand counts until it has done so.
         let mut demand = committed.filter(|demand| demand.session_count <= session_count);
         match lasting_count.filter(|_| demand.is_some() || slot_count <= session_count) {
@@ -91,9 +91,9 @@ impl DemandMeter {
 }
 
 /// Of the linked chains. Requests that wait for a broken one call for its repair.
-fn list_loads(step: &Step, verdicts: &Verdicts) -> Vec<ChainUsage> {
+fn list_loads(step: &Step, chain_monitor: &ChainMonitor) -> Vec<ChainUsage> {
     let loads = step.deployment.chains.iter_rows().filter_map(|(id, chain)| {
-        let observation = &verdicts.get_verdict(&id)?.observation;
+        let observation = &chain_monitor.get_health(&id)?.observation;
         match observation.reports.get(&chain.stages.first()?.node)? {
             ChainReport::Loaded { load, .. } => observation.is_linked.then_some(*load),
             _ => None,

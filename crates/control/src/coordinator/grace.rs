@@ -1,7 +1,7 @@
 //! Whether to wait for a faulty chain or replace it: the wait follows what the replacement would cost.
 //! `journal/wait-or-replace.md` compares other rules.
 
-use super::{Step, timer::Timer, verdict::Verdict};
+use super::{Step, chain_health::ChainHealth, timer::Timer};
 use crate::chain_status::ChainStatus;
 use layerpool_planner::compute_wait_seconds;
 use std::time::Duration;
@@ -20,26 +20,26 @@ pub(super) struct RepairCost {
 pub(super) fn compute_remaining_grace(
     step: &Step,
     status: &ChainStatus,
-    verdict: &Verdict,
+    health: &ChainHealth,
     cost: RepairCost,
 ) -> Duration {
-    let Some(fault_time) = verdict.fault_time.filter(|_| verdict.refusals.is_empty()) else { return Duration::ZERO };
+    let Some(fault_time) = health.fault_time.filter(|_| health.refusals.is_empty()) else { return Duration::ZERO };
     let fault_age = step.now - fault_time;
     let outage_age = status.outage_start_ms.map_or(fault_age, |start_ms| step.get_age(start_ms));
-    let grace = select_grace(cost, verdict.stream_epoch.is_some(), verdict.observation.has_exited_stage());
-    // An old answer is worth a longer wait: half of its age when the outage began.
-    let answer_age = verdict.estimate_answer_age(step).saturating_sub(outage_age) * u32::from(cost.ends_streams);
-    let mut remainder = grace.max(Timer::MaxGrace.get_duration().min(answer_age / 2)).saturating_sub(outage_age);
+    let grace = select_grace(cost, health.stream_epoch.is_some(), health.observation.has_exited_stage());
+    // An old stream is worth a longer wait: half of its age when the outage began.
+    let stream_age = health.estimate_stream_age(step).saturating_sub(outage_age) * u32::from(cost.ends_streams);
+    let mut remainder = grace.max(Timer::MaxGrace.get_duration().min(stream_age / 2)).saturating_sub(outage_age);
     // A reload can outlast `grace`, and a node that misses a few pings meanwhile must not cost the plan.
     if outage_age >= fault_age + Timer::LateFaultGrace {
         remainder = remainder.max(Timer::LateFaultGrace.get_duration().saturating_sub(fault_age));
     }
     // A node that keeps returning briefly looks like a failed hop, and that doubt must not end streams.
     // A chain that keeps linking again is replaced while it is linked, and then finishes its streams.
-    let relink_time = verdict.relink_time.filter(|_| !verdict.observation.is_linked);
+    let relink_time = health.relink_time.filter(|_| !health.observation.is_linked);
     let return_time =
-        verdict.return_time.max(relink_time).max(Some(fault_time)).filter(|_| cost.ends_streams).unwrap_or_default();
-    let hop_deadlines = verdict.failed_hops.values().map(|time| return_time.max(*time) + Timer::MaxHopGrace);
+        health.return_time.max(relink_time).max(Some(fault_time)).filter(|_| cost.ends_streams).unwrap_or_default();
+    let hop_deadlines = health.failed_hops.values().map(|time| return_time.max(*time) + Timer::MaxHopGrace);
     hop_deadlines.map(|deadline| deadline.saturating_sub(step.now)).fold(remainder, Duration::min)
 }
 

@@ -5,7 +5,7 @@
 
 use super::{
     Step,
-    health::{Health, RunId},
+    node_health::{NodeMonitor, RunId},
     timer::Timer,
 };
 use layerpool_membership::{MemberState, SMALL_CLUSTER_SIZE, swim::SLOW_MEMBER_FACTOR};
@@ -38,38 +38,39 @@ impl HopFaults {
     pub fn update_faults(
         &mut self,
         step: &Step,
-        health: &Health,
+        node_monitor: &NodeMonitor,
         faults: &BTreeMap<Hop, HopFault>,
         is_loading: impl Fn(Hop) -> bool,
     ) -> BTreeMap<Hop, Duration> {
-        let (now, factor) = (step.now, step.draft.get_timeout_factor());
+        let (now, factor) = (step.now, step.next_state.get_timeout_factor());
         // A firewall refuses connections too, but its node answers the leader.
-        let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && health.is_silent(now, &hop.1);
+        let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && node_monitor.is_silent(now, &hop.1);
         // A restart can be too quick to leave a ping unanswered.
         let is_restarting = |hop: &Hop, record: &FaultRecord| {
-            record.run_id.map(|(start_id, _)| start_id) != health.find_run_id(&hop.1).map(|(start_id, _)| start_id)
+            record.run_id.map(|(start_id, _)| start_id)
+                != node_monitor.find_run_id(&hop.1).map(|(start_id, _)| start_id)
                 || step.members.get(&hop.1).is_some_and(|member| member.facts.is_terminating)
         };
         self.records.retain(|hop, record| {
             now < record.report_time + Timer::FaultRecurrencePeriod && !has_exited(hop) && !is_restarting(hop, record)
         });
-        let inherited_paths = self.inherited_paths.get_or_insert_with(|| step.draft.list_failed_paths().collect());
+        let inherited_paths = self.inherited_paths.get_or_insert_with(|| step.next_state.list_failed_paths().collect());
         let gossip_factor = if step.members.len() > SMALL_CLUSTER_SIZE { SLOW_MEMBER_FACTOR } else { 1 };
         let mut failed_hops = BTreeMap::new();
         for (&hop, &fault) in faults {
             let is_open = matches!(fault, HopFault::Degraded | HopFault::Unstable);
             let record = self.records.entry(hop).or_insert(FaultRecord {
-                run_id: health.find_run_id(&hop.1),
+                run_id: node_monitor.find_run_id(&hop.1),
                 start_time: now,
                 report_time: now,
                 alive_time: None,
                 closure_time: None,
             });
             // Only the node can tell a suspension from a saturated link. Its earlier signs of life then prove nothing.
-            if std::mem::replace(&mut record.run_id, health.find_run_id(&hop.1)) != record.run_id {
+            if std::mem::replace(&mut record.run_id, node_monitor.find_run_id(&hop.1)) != record.run_id {
                 record.alive_time = None;
             }
-            let has_reported_since = |time| health.has_reported_since(&hop.1, time);
+            let has_reported_since = |time| node_monitor.has_reported_since(&hop.1, time);
             let is_silent_for = |duration| !has_reported_since(now.saturating_sub(duration));
             let is_alive = step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
             let is_absent = !is_open && !is_alive && is_silent_for(Timer::GossipSuspicionDelay * factor);

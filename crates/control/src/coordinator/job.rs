@@ -155,15 +155,15 @@ impl PlanJob {
     fn list_current_chains(&self, conditions: &BTreeMap<ChainId, ChainCondition>) -> Vec<CurrentChain> {
         let serving = self.deployment.list_chains().filter(|(_, _, status)| status.is_serving());
         let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
-        let listings = Vec::from_iter(self.deployment.iter_open_listings());
+        let standby_sets = Vec::from_iter(self.deployment.iter_open_standby_sets());
         let chains = self.deployment.list_chains().filter_map(|(id, chain, status)| {
             let ChainCondition { is_faulty: is_broken, stream_epoch } = *conditions.get(&id)?;
             // Streams that have moved before may return to a former chain, or use one of its standbys.
-            let listings = listings.iter().filter(|listing| match listing.is_current() {
-                true => listing.chain_id == id,
-                false => stream_epoch.is_some() && listing.chain.can_exchange_streams(chain),
+            let standby_sets = standby_sets.iter().filter(|set| match set.is_current() {
+                true => set.chain_id == id,
+                false => stream_epoch.is_some() && set.chain.can_exchange_streams(chain),
             });
-            let mut standbys = Vec::from_iter(listings.flat_map(|listing| listing.list_chains()));
+            let mut standbys = Vec::from_iter(standby_sets.flat_map(|set| set.list_chains()));
             standbys.retain(|standby| !self.deployment.is_in_service(standby));
             // Backups go to the first standby that covers a loss.
             standbys.sort_by_cached_key(|standby| self.reservations.find_conflicts(&self.members, &standby.stages));

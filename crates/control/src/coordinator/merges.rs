@@ -23,9 +23,9 @@ impl Merges {
     /// Changes that remove a voter remain, so that the voter is replaced.
     pub fn apply_changes(&mut self, step: &mut Step, random: &mut impl Rng) {
         self.0.retain(|_, (time, changes)| {
-            changes.apply_to_state(&mut step.draft, step.unix_seconds, |_| ClusterSecret(random.random()));
+            changes.apply_to_state(&mut step.next_state, step.unix_seconds, |_| ClusterSecret(random.random()));
             step.now < *time + Timer::RemovalTimeout
-                && step.draft.header.voters.iter_nodes().any(|voter| changes.removes_node(&voter))
+                && step.next_state.header.voters.iter_nodes().any(|voter| changes.removes_node(&voter))
         });
     }
 }

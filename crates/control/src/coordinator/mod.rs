@@ -3,20 +3,21 @@
 //! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
 //!
 //! Each step reconciles the deployments in the order of their priority, within the `reservations` of the earlier ones.
-//! `observation` reads a chain's reports, `verdict` decides what is at fault, and `transition` changes its state.
+//! `observation` reads a chain's reports, `chain_health` decides what is at fault, and `transition` changes its state.
 //! `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
 
 mod arrivals;
 mod barriers;
 mod candidate;
+mod chain_health;
 mod demand;
 mod drafters;
 mod grace;
-mod health;
 mod hop_faults;
 mod hops;
 mod job;
 mod merges;
+mod node_health;
 mod observation;
 mod paths;
 mod planning;
@@ -28,7 +29,6 @@ mod succession;
 mod timer;
 mod transition;
 mod validation;
-mod verdict;
 mod voters;
 
 #[cfg(any(test, fuzzing))]
@@ -51,13 +51,14 @@ use crate::{
     state::State,
 };
 use barriers::Barriers;
+use chain_health::ChainMonitor;
 use demand::DemandMeter;
-use health::Health;
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState};
 use layerpool_transport::{ClusterSecret, compute_next_tick};
 use layerpool_types::{DeploymentId, LinkEstimate, NodeFacts, NodeId};
 use merges::Merges;
+use node_health::NodeMonitor;
 use paths::Paths;
 use planning::Planning;
 use rand::Rng;
@@ -66,7 +67,6 @@ use reservations::Reservations;
 use slowdown::Slowdowns;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use timer::Timer;
-use verdict::Verdicts;
 use voters::VoterSelector;
 
 /// The pause after an entry reaches `Timer::MaxEntryInterval` at this size.
@@ -88,8 +88,8 @@ struct Step<'a> {
     unix_seconds: u64,
     members: &'a Arc<Members>,
     /// The next state, which is proposed if it differs from the committed one.
-    draft: State,
-    /// The deployment that is being reconciled. Its placement then replaces the one in `draft`.
+    next_state: State,
+    /// The deployment that is being reconciled. Its placement then replaces the one in `next_state`.
     deployment: Deployment,
     reservations: Reservations,
     outbox: &'a mut Outbox,
@@ -106,15 +106,16 @@ impl Step<'_> {
     }
 
     fn update_policy(&mut self, change: impl FnOnce(&mut PolicyState, u64)) {
-        let mut policy = self.draft.policy.get_row(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
+        let mut policy =
+            self.next_state.policy.get_row(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
         change(&mut policy, self.clock_ms);
-        self.draft.policy.insert_row((), policy);
+        self.next_state.policy.insert_row((), policy);
     }
 }
 
 /// What this leader has observed and is planning for one deployment.
 struct Controller {
-    verdicts: Verdicts,
+    chain_monitor: ChainMonitor,
     planning: Planning,
 }
 
@@ -135,7 +136,7 @@ pub struct Coordinator {
     controllers: BTreeMap<DeploymentId, Controller>,
     barriers: Barriers,
     demand: DemandMeter,
-    health: Health,
+    node_monitor: NodeMonitor,
     merges: Merges,
     reported_versions: ReportedVersions,
     reservations: Reservations,
@@ -163,7 +164,7 @@ impl Coordinator {
             controllers: BTreeMap::new(),
             barriers: Barriers::default(),
             demand: DemandMeter::new(now),
-            health: Health::default(),
+            node_monitor: NodeMonitor::default(),
             merges: Merges::default(),
             reported_versions: ReportedVersions::default(),
             reservations: Reservations::default(),
@@ -191,7 +192,8 @@ impl Coordinator {
                 self.reported_versions.record_version(from, version);
                 let version = consensus.get_committed().version;
                 consensus.outbox.send_message(from, Message::ReportReply { start_id, sequence, version });
-                let is_urgent = self.health.handle_report(now, from, (start_id, suspension_count), sequence, report);
+                let is_urgent =
+                    self.node_monitor.handle_report(now, from, (start_id, suspension_count), sequence, report);
                 if !is_urgent && !consensus.get_committed().has_retired_stage(from) {
                     return;
                 }
@@ -213,7 +215,7 @@ impl Coordinator {
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
                 self.access_changes.push(change);
             }
-            Message::ConnectionRefused(node) => self.health.handle_refused_connection(node),
+            Message::ConnectionRefused(node) => self.node_monitor.handle_refused_connection(node),
             Message::Barrier(id) => self.barriers.add_request(from, id),
             Message::Command(Command::MergeChanges(changes)) => self.merges.add_changes(now, from, changes),
             _ => return,
@@ -260,84 +262,85 @@ impl Coordinator {
         self.earliest_step_time = now + Timer::MinStepInterval;
         let (committed, clock_ms) = (consensus.get_committed().clone(), self.clock.read_ms(now));
         let mut outbox = std::mem::take(&mut consensus.outbox);
-        let (draft, deployment) = (State::clone(&committed), Deployment::default());
+        let (next_state, deployment) = (State::clone(&committed), Deployment::default());
         let reservations = std::mem::take(&mut self.reservations).start_step();
         let mut step =
-            Step { now, clock_ms, unix_seconds, members, draft, deployment, reservations, outbox: &mut outbox };
+            Step { now, clock_ms, unix_seconds, members, next_state, deployment, reservations, outbox: &mut outbox };
 
         let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
         self.merges.apply_changes(&mut step, &mut self.random);
         self.apply_commands(&mut step);
         self.admit_members(&mut step);
         // A new leader would have to observe the fault, the arrivals or the moving streams itself, and so prolong the wait.
-        let keeps_leader = step.draft.placements.values().any(|each| !each.get_summary().awaited_nodes.is_empty())
+        let keeps_leader = step.next_state.placements.values().any(|each| !each.get_summary().awaited_nodes.is_empty())
             || self
                 .controllers
                 .values()
-                .any(|each| each.planning.is_preparing_change() || each.verdicts.awaits_streams(now));
+                .any(|each| each.planning.is_preparing_change() || each.chain_monitor.awaits_streams(now));
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
-        self.health.update_nodes(&mut step);
+        self.node_monitor.update_nodes(&mut step);
         self.reconcile_deployments(&mut step, effects);
-        drafters::update_drafters(&mut step, &self.health);
+        drafters::update_drafters(&mut step, &self.node_monitor);
 
-        let mut draft = step.draft;
+        let mut next_state = step.next_state;
         self.reservations = step.reservations;
         self.reported_versions.is_recovery |= std::mem::take(&mut consensus.is_recovering);
-        self.reported_versions.update_retired_chains(&committed, &mut draft);
+        self.reported_versions.update_retired_chains(&committed, &mut next_state);
         consensus.outbox = outbox;
-        let is_busy = self.health.is_busy(now) || self.controllers.values().any(|each| each.planning.is_busy());
+        let is_busy = self.node_monitor.is_busy(now) || self.controllers.values().any(|each| each.planning.is_busy());
         self.step_due = if is_busy {
             now + Timer::BusyStepInterval
         } else {
             compute_next_tick(now, Timer::IdleStepInterval.get_duration())
         };
-        if has_barrier || draft.has_table_changes() || draft.header != committed.header {
-            draft.header.clock_milliseconds = clock_ms;
+        if has_barrier || next_state.has_table_changes() || next_state.header != committed.header {
+            next_state.header.clock_milliseconds = clock_ms;
             let entry_interval =
-                Timer::MaxEntryInterval * draft.nodes.iter_rows().len() as u32 / MAX_INTERVAL_NODE_COUNT;
+                Timer::MaxEntryInterval * next_state.nodes.iter_rows().len() as u32 / MAX_INTERVAL_NODE_COUNT;
             self.earliest_step_time = now
                 + entry_interval.clamp(Timer::MinStepInterval.get_duration(), Timer::MaxEntryInterval.get_duration());
             self.step_due = self.earliest_step_time;
-            consensus.propose_state(now, draft);
+            consensus.propose_state(now, next_state);
         }
     }
 
     fn reconcile_deployments(&mut self, step: &mut Step, effects: &mut Effects) {
         let raises_stream_epochs = step.now >= self.stream_epoch_due;
         if raises_stream_epochs {
-            self.stream_epoch_due = step.now + Timer::StreamEpochInterval * (step.draft.get_timeout_factor() - 1);
+            self.stream_epoch_due = step.now + Timer::StreamEpochInterval * (step.next_state.get_timeout_factor() - 1);
         }
-        let mut deployments = step.draft.list_deployments();
+        let mut deployments = step.next_state.list_deployments();
         deployments.retain(|each| each.is_default() || each.requested.is_some() || each.chains.iter_rows().len() > 0);
         self.controllers.retain(|id, _| deployments.iter().any(|deployment| deployment.id == *id));
-        let has_other_models = deployments.len() > 1 || drafters::find_draft_model(&step.draft).is_some();
+        let has_other_models = deployments.len() > 1 || drafters::find_draft_model(&step.next_state).is_some();
         for deployment in deployments {
             step.reservations.remove_deployment(deployment.id);
             step.deployment = deployment;
-            let Controller { verdicts, planning } = self.controllers.entry(step.deployment.id).or_insert_with(|| {
-                let planning = Planning::new(step, self.start_time, self.is_cold_start);
-                Controller { verdicts: Verdicts::default(), planning }
-            });
+            let Controller { chain_monitor, planning } =
+                self.controllers.entry(step.deployment.id).or_insert_with(|| {
+                    let planning = Planning::new(step, self.start_time, self.is_cold_start);
+                    Controller { chain_monitor: ChainMonitor::default(), planning }
+                });
             validation::remove_invalid_chains(&mut step.deployment);
-            verdicts.update_chains(step, &mut self.health, &self.paths);
-            let recovered_ids = transition::record_observations(step, verdicts, raises_stream_epochs);
-            standby::activate_standbys(step, &self.health, verdicts, &planning.hops);
-            transition::reconcile_chains(step, verdicts, &recovered_ids);
+            chain_monitor.update_chains(step, &mut self.node_monitor, &self.paths);
+            let recovered_ids = transition::record_observations(step, chain_monitor, raises_stream_epochs);
+            standby::activate_standbys(step, &self.node_monitor, chain_monitor, &planning.hops);
+            transition::reconcile_chains(step, chain_monitor, &recovered_ids);
             if step.deployment.is_default() {
-                self.slowdowns.update_nodes(step, verdicts);
-                self.demand.update_demand(step, verdicts);
+                self.slowdowns.update_nodes(step, chain_monitor);
+                self.demand.update_demand(step, chain_monitor);
             }
-            self.paths.update_paths(step, &mut self.health, verdicts, &mut effects.path_checks);
-            planning.advance_planning(step, &mut self.health, verdicts, &self.paths, effects);
-            verdicts.record_moving_streams(step, &mut self.health);
+            self.paths.update_paths(step, &mut self.node_monitor, chain_monitor, &mut effects.path_checks);
+            planning.advance_planning(step, &mut self.node_monitor, chain_monitor, &self.paths, effects);
+            chain_monitor.record_moving_streams(step, &mut self.node_monitor);
             if has_other_models {
-                reservations::reserve_deployment(step, verdicts);
+                reservations::reserve_deployment(step, chain_monitor);
             }
             if cfg!(debug_assertions) && step.deployment.statuses.has_changes() {
                 step.deployment.assert_invariants();
             }
-            step.draft.placements.insert(step.deployment.id, step.deployment.placement.clone());
+            step.next_state.placements.insert(step.deployment.id, step.deployment.placement.clone());
         }
     }
 
@@ -346,21 +349,25 @@ impl Coordinator {
     }
 
     fn apply_commands(&mut self, step: &mut Step) {
-        self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
-        self.selection_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft, step.unix_seconds));
+        self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.next_state));
+        self.selection_changes
+            .drain(..)
+            .for_each(|change| change.apply_to_state(&mut step.next_state, step.unix_seconds));
         self.removals.retain(|node, (time, has_left, _)| {
-            let is_needed = step.draft.is_admitted(node) || !*has_left && step.draft.has_left(node);
+            let is_needed = step.next_state.is_admitted(node) || !*has_left && step.next_state.has_left(node);
             is_needed && step.now < *time + Timer::RemovalTimeout
         });
         // A voter is replaced first, since revoking it could cost the quorum.
         for (&node, &(_, has_left, key)) in &self.removals {
-            let is_current = key.is_none_or(|key| key == compute_removal_key(&step.draft));
-            if is_current && !step.draft.header.voters.contains_node(&node) {
+            let is_current = key.is_none_or(|key| key == compute_removal_key(&step.next_state));
+            if is_current && !step.next_state.header.voters.contains_node(&node) {
                 let reason = if has_left { LEFT_REASON } else { "removed from the cluster" };
-                step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
-                step.draft.backups.remove_row(&node);
+                step.next_state
+                    .nodes
+                    .update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
+                step.next_state.backups.remove_row(&node);
                 if !has_left {
-                    step.draft.rotate_secret(ClusterSecret(self.random.random()));
+                    step.next_state.rotate_secret(ClusterSecret(self.random.random()));
                 }
             }
         }
@@ -374,16 +381,16 @@ impl Coordinator {
         }
         for (id, member) in step.members.iter().filter(|(id, _)| is_alive(step.members, id)) {
             let name = &member.facts.name;
-            match step.draft.nodes.get_row(id) {
+            match step.next_state.nodes.get_row(id) {
                 Some(record) if record.name == *name => continue,
-                Some(_) => step.draft.nodes.update_row(*id, |record| record.name = name.clone()),
-                None if !self.health.has_reported(id) => {
-                    self.health.request_report(step, *id, Duration::MAX);
+                Some(_) => step.next_state.nodes.update_row(*id, |record| record.name = name.clone()),
+                None if !self.node_monitor.has_reported(id) => {
+                    self.node_monitor.request_report(step, *id, Duration::MAX);
                     continue;
                 }
                 None => {
                     let (name, budget_bytes) = (name.clone(), member.facts.budget_bytes);
-                    step.draft.nodes.insert_row(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
+                    step.next_state.nodes.insert_row(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
                 }
             }
             self.admission_due = step.now + Timer::AdmissionInterval;

@@ -3,10 +3,11 @@
 use super::{
     Step,
     candidate::Candidate,
+    chain_health::{ChainHealth, ChainMonitor},
     grace::{RepairCost, compute_remaining_grace},
-    health::Health,
     hops::Hops,
     job::{PlanJob, PlanResult, Planners, PoolReport, Proposal, Task, TaskKind},
+    node_health::NodeMonitor,
     paths::Paths,
     preconditions::Preconditions,
     succession::{
@@ -15,7 +16,6 @@ use super::{
     timer::Timer,
     transition::{ends_streams, mark_blocked_chains},
     validation::{INVALID_PROPOSAL_TEXT, check_layout, retain_valid_standbys},
-    verdict::{Verdict, Verdicts},
 };
 use crate::{
     members::{is_reachable, lacks_shard_source},
@@ -99,7 +99,7 @@ impl Planning {
             pool_report: None,
             candidates: Vec::new(),
             candidate_count: 0,
-            departure_times: step.draft.nodes.iter_rows().map(|(id, _)| (id, start_time)).collect(),
+            departure_times: step.next_state.nodes.iter_rows().map(|(id, _)| (id, start_time)).collect(),
             inputs: PlanningInputs::default(),
             decision_due: start_time,
             pool_report_time: Some(start_time),
@@ -170,12 +170,12 @@ impl Planning {
     pub fn advance_planning(
         &mut self,
         step: &mut Step,
-        health: &mut Health,
-        verdicts: &Verdicts,
+        node_monitor: &mut NodeMonitor,
+        chain_monitor: &ChainMonitor,
         paths: &Paths,
         effects: &mut Effects,
     ) {
-        self.update_inputs(step, health, verdicts);
+        self.update_inputs(step, node_monitor, chain_monitor);
         if std::mem::take(&mut self.has_panicked) {
             step.deployment
                 .update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
@@ -184,7 +184,7 @@ impl Planning {
             candidate.check_preconditions(&step.deployment, &self.inputs.preconditions);
             // Streams may have been handed over to a replaced chain since the review.
             candidate.replacements.retain(|replacement| {
-                !replacement.is_optional || !replacement.replaced.iter().any(|id| is_resuming(step, verdicts, id))
+                !replacement.is_optional || !replacement.replaced.iter().any(|id| is_resuming(step, chain_monitor, id))
             });
         }
         self.candidates.retain(|candidate| !candidate.replacements.is_empty());
@@ -193,11 +193,11 @@ impl Planning {
             .take()
             .and_then(|proposal| proposal.drop_outdated_changes(&step.deployment, &self.inputs.preconditions))
         {
-            self.review_proposal(step, (health, paths), verdicts, proposal, &mut effects.plan_jobs);
+            self.review_proposal(step, (node_monitor, paths), chain_monitor, proposal, &mut effects.plan_jobs);
         }
         for candidate in &mut self.candidates {
             candidate.request_replies(step);
-            let mut accepted = candidate.take_accepted(step, health);
+            let mut accepted = candidate.take_accepted(step, node_monitor);
             // Another deployment may have taken the memory since the decision.
             let fits =
                 |layout: &ChainLayout| step.fits_reservations(&layout.clone().into_chain(0, &candidate.workload));
@@ -206,31 +206,33 @@ impl Planning {
                 retain_valid_standbys(step, &candidate.workload, standbys);
             }
             if !accepted.is_empty() {
-                commit_plan(step, &candidate.workload, accepted, &self.hops, verdicts);
+                commit_plan(step, &candidate.workload, accepted, &self.hops, chain_monitor);
             }
         }
         if self.candidates.extract_if(.., |candidate| candidate.replacements.is_empty()).count() > 0 {
             self.decision_due = Duration::ZERO;
         }
         if step.deployment.chains.has_changes() {
-            self.update_inputs(step, health, verdicts);
+            self.update_inputs(step, node_monitor, chain_monitor);
         }
         if let Some(pool_report) = self.pool_report.take() {
-            self.apply_pool_report(step, verdicts, pool_report);
+            self.apply_pool_report(step, chain_monitor, pool_report);
         }
         if !self.inputs.preconditions.workloads.is_empty()
             && self.candidates.iter().all(|candidate| candidate.is_independent)
         {
-            self.start_jobs(step, (health, paths), verdicts, &mut effects.plan_jobs);
+            self.start_jobs(step, (node_monitor, paths), chain_monitor, &mut effects.plan_jobs);
         }
         self.hops.publish_links(&mut step.deployment);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
-    fn update_inputs(&mut self, step: &Step, health: &Health, verdicts: &Verdicts) {
-        let state = &step.draft;
-        let mut inputs =
-            PlanningInputs { preconditions: Preconditions::from_verdicts(step, verdicts), ..PlanningInputs::default() };
+    fn update_inputs(&mut self, step: &Step, node_monitor: &NodeMonitor, chain_monitor: &ChainMonitor) {
+        let state = &step.next_state;
+        let mut inputs = PlanningInputs {
+            preconditions: Preconditions::from_monitor(step, chain_monitor),
+            ..PlanningInputs::default()
+        };
         // The planner takes a chain with an absent node for broken, so the nodes of a working chain are present.
         let mut working_nodes = BTreeSet::new();
         for (id, chain, status) in step.deployment.list_target_chains() {
@@ -239,7 +241,9 @@ impl Planning {
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
         let is_usable = |id: &NodeId| {
-            is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(step, id)
+            is_reachable(step.members, id)
+                && !node_monitor.is_silent(step.now, id)
+                && !node_monitor.is_excluded(step, id)
         };
         if !inputs.preconditions.served_chains.is_empty() {
             inputs.unusable_nodes.extend(working_nodes.iter().filter(|id| !is_usable(id)));
@@ -285,7 +289,7 @@ impl Planning {
     }
 
     /// New standbys wait like any optional change, and for other changes, which bring their own.
-    fn apply_pool_report(&mut self, step: &mut Step, verdicts: &Verdicts, mut pool_report: PoolReport) {
+    fn apply_pool_report(&mut self, step: &mut Step, chain_monitor: &ChainMonitor, mut pool_report: PoolReport) {
         self.pool_report_time = Some(step.now);
         let workload = pool_report.workload.clone();
         if !self.inputs.preconditions.workloads.contains(&workload) {
@@ -293,7 +297,7 @@ impl Planning {
             return;
         }
         let mut standbys = std::mem::take(&mut pool_report.standbys);
-        pool_report.node_report.into_iter().for_each(|report| report.apply_to_state(&mut step.draft));
+        pool_report.node_report.into_iter().for_each(|report| report.apply_to_state(&mut step.next_state));
         self.is_pool_report_outdated |= !standbys.is_empty();
         standbys.retain(|id, layouts| {
             retain_valid_standbys(step, &workload, layouts);
@@ -307,49 +311,49 @@ impl Planning {
             && !self.is_preparing_change()
             && self.have_arrivals_ended(step.now)
         {
-            commit_standbys(step, standbys, verdicts);
+            commit_standbys(step, standbys, chain_monitor);
         }
     }
 
     fn start_jobs(
         &mut self,
         step: &Step,
-        (health, paths): (&Health, &Paths),
-        verdicts: &Verdicts,
+        (node_monitor, paths): (&NodeMonitor, &Paths),
+        chain_monitor: &ChainMonitor,
         jobs: &mut Vec<PlanJob>,
     ) {
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
-            jobs.push(self.build_job(step, health, paths, Task::Decision(planners)));
+            jobs.push(self.build_job(step, node_monitor, paths, Task::Decision(planners)));
         }
         let interval = match self.is_pool_report_outdated {
-            true => Timer::MinPoolReportInterval * step.draft.get_timeout_factor(),
+            true => Timer::MinPoolReportInterval * step.next_state.get_timeout_factor(),
             false => Timer::MaxPoolReportInterval.get_duration(),
         };
         if self.pool_report_time.take_if(|time| step.now >= *time + interval).is_some() {
             self.is_pool_report_outdated = false;
             let is_unsettled = |id: &ChainId| {
-                verdicts.get_verdict(id).is_some_and(|Verdict { observation, return_time, .. }| {
+                chain_monitor.get_health(id).is_some_and(|ChainHealth { observation, return_time, .. }| {
                     observation.nodes.iter().any(|node| paths.has_recent_failure(step.now, *node, *return_time))
                 })
             };
             self.unsettled_chain_ids = self.inputs.preconditions.chains.keys().copied().filter(is_unsettled).collect();
-            jobs.push(self.build_job(step, health, paths, Task::PoolReport));
+            jobs.push(self.build_job(step, node_monitor, paths, Task::PoolReport));
         }
     }
 
-    fn build_job(&mut self, step: &Step, health: &Health, paths: &Paths, task: Task) -> PlanJob {
+    fn build_job(&mut self, step: &Step, node_monitor: &NodeMonitor, paths: &Paths, task: Task) -> PlanJob {
         PlanJob {
             task,
             preconditions: self.inputs.preconditions.clone(),
-            state: step.draft.clone(),
+            state: step.next_state.clone(),
             deployment: step.deployment.clone(),
             reservations: step.reservations.clone(),
             members: step.members.clone(),
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
             unusable_nodes: self.inputs.unusable_nodes.clone(),
             awaited_nodes: self.inputs.awaited_nodes.clone(),
-            exclusions: health.list_exclusions(step),
+            exclusions: node_monitor.list_exclusions(step),
             hops: self.hops.collect_measurements(step, paths),
             clock_ms: step.clock_ms,
             is_starting: self.is_cold_start
@@ -362,14 +366,14 @@ impl Planning {
     fn review_proposal(
         &mut self,
         step: &mut Step,
-        (health, paths): (&Health, &Paths),
-        verdicts: &Verdicts,
+        (node_monitor, paths): (&NodeMonitor, &Paths),
+        chain_monitor: &ChainMonitor,
         proposal: Proposal,
         jobs: &mut Vec<PlanJob>,
     ) {
         let Proposal { preconditions, workload, decision, chain_ids, conflicting_chains, mut problem, shortfall_bytes } =
             proposal;
-        mark_blocked_chains(&mut step.deployment, verdicts, decision.error.as_ref());
+        mark_blocked_chains(&mut step.deployment, chain_monitor, decision.error.as_ref());
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
         let needs_hops = |change: &Change| is_settled && is_optional(change) && !change.unmeasured_hops.is_empty();
@@ -392,36 +396,38 @@ impl Planning {
             }
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
             if is_optional(&change) {
-                let routers =
-                    replaced.iter().filter_map(|id| verdicts.get_verdict(id)).flat_map(Verdict::iter_awaited_routers);
-                awaited_nodes.extend(routers.filter(|router| health.is_silent(step.now, router)));
+                let routers = replaced
+                    .iter()
+                    .filter_map(|id| chain_monitor.get_health(id))
+                    .flat_map(ChainHealth::iter_awaited_routers);
+                awaited_nodes.extend(routers.filter(|router| node_monitor.is_silent(step.now, router)));
             }
             // More slots can wait until the repair has brought service back.
             let mut statuses = replaced.iter().filter_map(|id| step.deployment.statuses.get_row(id));
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.is_pending())
-                || is_optional(&change) && replaced.iter().any(|id| is_resuming(step, verdicts, id))
-                || only_ends_streams(step, verdicts, &replaced, &change.added)
+                || is_optional(&change) && replaced.iter().any(|id| is_resuming(step, chain_monitor, id))
+                || only_ends_streams(step, chain_monitor, &replaced, &change.added)
             {
                 continue;
             }
-            let grace = self.compute_grace(step, health, verdicts, (&change, &replaced), &reserve_chains);
+            let grace = self.compute_grace(step, node_monitor, chain_monitor, (&change, &replaced), &reserve_chains);
             let nodes = Vec::from_iter(change.added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
             if !grace.is_zero() {
                 self.decision_due = self.decision_due.min(step.now + grace);
-                let replaced_verdicts = replaced.iter().filter_map(|id| verdicts.get_verdict(id));
-                awaited_nodes.extend(replaced_verdicts.flat_map(|verdict| &verdict.observation.silent_nodes));
+                let replaced_verdicts = replaced.iter().filter_map(|id| chain_monitor.get_health(id));
+                awaited_nodes.extend(replaced_verdicts.flat_map(|health| &health.observation.silent_nodes));
                 self.hops.queue.extend(change.unmeasured_hops);
-            } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, health, node)) {
+            } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, node_monitor, node)) {
                 problem = text;
             } else if needs_hops(&change) && !may_skip_hops
-                || nodes.iter().any(|node| paths.is_suspect(step.now, health, *node))
+                || nodes.iter().any(|node| paths.is_suspect(step.now, node_monitor, *node))
             {
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if is_settled || !is_optional(&change) {
                 replacements.extend(split_change(replaced, change));
             }
         }
-        let exclusion = health.list_exclusions(step).pop_first().filter(|_| !step.deployment.is_default());
+        let exclusion = node_monitor.list_exclusions(step).pop_first().filter(|_| !step.deployment.is_default());
         step.deployment.update_summary(|summary| {
             (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
             summary.exclusion = exclusion;
@@ -443,9 +449,14 @@ impl Planning {
             self.candidates.clear();
         } else if !replacements.is_empty() {
             self.candidate_count += 1;
-            let hash = ContentHash::hash_value(&(step.draft.version, step.deployment.id, self.candidate_count));
+            let hash = ContentHash::hash_value(&(step.next_state.version, step.deployment.id, self.candidate_count));
             let id = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
-            jobs.push(self.build_job(step, health, paths, Task::Standbys(id, workload.clone(), replacements.clone())));
+            jobs.push(self.build_job(
+                step,
+                node_monitor,
+                paths,
+                Task::Standbys(id, workload.clone(), replacements.clone()),
+            ));
             self.candidates.push(Candidate::new(step, id, workload, preconditions, replacements));
         }
     }
@@ -465,8 +476,8 @@ impl Planning {
     fn compute_grace(
         &self,
         step: &Step,
-        health: &Health,
-        verdicts: &Verdicts,
+        node_monitor: &NodeMonitor,
+        chain_monitor: &ChainMonitor,
         (change, replaced): (&Change, &[ChainId]),
         reserve_chains: &[Chain],
     ) -> Duration {
@@ -479,50 +490,49 @@ impl Planning {
         let cold_timer =
             if change.transfer_bytes > 0 || loses_slots { Timer::ColdGrace } else { Timer::ColdTakeoverGrace };
         let compute_chain_grace = |id: &ChainId| {
-            let verdict = verdicts.get_verdict(id).filter(|verdict| verdict.refusals.is_empty())?;
+            let health = chain_monitor.get_health(id).filter(|health| health.refusals.is_empty())?;
             let (chain, status) = state.find_chain(id)?;
             let takes_streams =
-                |other: &&Chain| Some(other.epoch) <= verdict.stream_epoch && other.can_exchange_streams(chain);
-            let ends_streams = !listed.iter().any(takes_streams) && ends_streams(state, *id, verdict, replaced);
+                |other: &&Chain| Some(other.epoch) <= health.stream_epoch && other.can_exchange_streams(chain);
+            let ends_streams = !listed.iter().any(takes_streams) && ends_streams(state, *id, health, replaced);
             let cost = RepairCost { ends_streams, loses_slots, transfer_seconds, reload_seconds };
-            let is_cold =
-                self.is_cold_start && verdict.observation.silent_nodes.iter().any(|node| !health.has_reported(node));
+            let is_cold = self.is_cold_start
+                && health.observation.silent_nodes.iter().any(|node| !node_monitor.has_reported(node));
             let cold_grace = (self.start_time + cold_timer * u32::from(is_cold)).saturating_sub(step.now);
-            Some(compute_remaining_grace(step, status, verdict, cost).max(cold_grace))
+            Some(compute_remaining_grace(step, status, health, cost).max(cold_grace))
         };
         replaced.iter().filter_map(compute_chain_grace).max().unwrap_or_default()
     }
 }
 
 /// Whether streams wait for the chain `id` to load, or for their router to reach it, so that replacing it would end them.
-fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
-    verdicts.get_verdict(id).zip(step.deployment.statuses.get_row(id)).is_some_and(|(verdict, status)| {
+fn is_resuming(step: &Step, chain_monitor: &ChainMonitor, id: &ChainId) -> bool {
+    chain_monitor.get_health(id).zip(step.deployment.statuses.get_row(id)).is_some_and(|(health, status)| {
         // At first a returned stage reports no shards.
         let may_reload =
-            |start_ms| verdict.observation.is_fetched() || step.get_age(start_ms) < Timer::MaxGrace.get_duration();
+            |start_ms| health.observation.is_fetched() || step.get_age(start_ms) < Timer::MaxGrace.get_duration();
         // A change of model is the remedy for a lost source, so it does not wait for streams that are only assumed.
         let has_lost_source = |chain: &Chain| {
-            !verdict.has_stream_report()
+            !health.has_stream_report()
                 && step.members.values().all(|member| !member.facts.storage.is_opening_source)
                 && chain.stages.iter().any(|stage| lacks_shard_source(step.members, chain, stage.node))
         };
         let is_reloading = status.outage_start_ms.is_some_and(may_reload)
-            && (verdict.observation.is_fetched()
+            && (health.observation.is_fetched()
                 || !step.deployment.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
-        // The verdict precedes a handover of this step.
-        let has_streams = verdict.stream_epoch.is_some() || status.find_waiting_epoch().is_some();
-        !verdict.is_faulty()
-            && ((status.is_pending() || is_reloading) && has_streams || verdict.awaits_streams(step.now))
+        // The health precedes a handover of this step.
+        let has_streams = health.stream_epoch.is_some() || status.find_waiting_epoch().is_some();
+        !health.is_faulty() && ((status.is_pending() || is_reloading) && has_streams || health.awaits_streams(step.now))
     })
 }
 
 /// Whether `added` equals the chain `replaced`, which has streams and reconnects by itself if that is possible.
-fn only_ends_streams(step: &Step, verdicts: &Verdicts, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+fn only_ends_streams(step: &Step, chain_monitor: &ChainMonitor, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
     let ([id], [layout]) = (replaced, added) else { return false };
-    let is_reconnecting = |verdict: &Verdict| {
-        !verdict.failed_hops.is_empty() && verdict.refusals.is_empty() && verdict.stream_epoch.is_some()
+    let is_reconnecting = |health: &ChainHealth| {
+        !health.failed_hops.is_empty() && health.refusals.is_empty() && health.stream_epoch.is_some()
     };
-    verdicts.get_verdict(id).is_some_and(is_reconnecting)
+    chain_monitor.get_health(id).is_some_and(is_reconnecting)
         && step.deployment.has_status(id, |status| !status.is_pending())
         && step
             .deployment
@@ -531,8 +541,8 @@ fn only_ends_streams(step: &Step, verdicts: &Verdicts, replaced: &[ChainId], add
             .is_some_and(|chain| ChainLayout::from(&**chain) == *layout && step.deployment.is_requested(chain))
 }
 
-fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {
-    let (backoff, name) = (health.find_backoff(step, node)?, step.draft.get_node_name(node));
+fn describe_backoff(step: &Step, node_monitor: &NodeMonitor, node: &NodeId) -> Option<String> {
+    let (backoff, name) = (node_monitor.find_backoff(step, node)?, step.next_state.get_node_name(node));
     Some(format!(
         "{} plans in a row failed on {name}, so the next one waits {} s: {}",
         backoff.failure_count,

@@ -1,6 +1,6 @@
 //! The facts on which a decision rests. A change is discarded if they no longer hold by the time it would commit.
 
-use super::{Step, succession::abort_planned_changes, verdict::Verdicts};
+use super::{Step, chain_health::ChainMonitor, succession::abort_planned_changes};
 use crate::deployment::Placement;
 use layerpool_planner::{ChainLayout, Workload};
 use layerpool_types::{ChainId, NodeId};
@@ -32,16 +32,16 @@ pub(super) struct ChainCondition {
 }
 
 impl Preconditions {
-    pub fn from_verdicts(step: &Step, verdicts: &Verdicts) -> Self {
+    pub fn from_monitor(step: &Step, chain_monitor: &ChainMonitor) -> Self {
         let has_freed_memory = |node| step.find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
-        let get_condition = |id: &ChainId| match verdicts.get_verdict(id).filter(|verdict| verdict.is_faulty()) {
+        let get_condition = |id: &ChainId| match chain_monitor.get_health(id).filter(|health| health.is_faulty()) {
             None => ChainCondition::default(),
-            Some(verdict) => {
+            Some(health) => {
                 // After a lowered budget, the streams continue on their chain.
-                let is_down = !verdict.observation.is_linked
-                    || !verdict.failed_hops.is_empty()
-                    || verdict.refusals.keys().any(has_freed_memory);
-                ChainCondition { is_faulty: true, stream_epoch: verdict.stream_epoch.filter(|_| is_down) }
+                let is_down = !health.observation.is_linked
+                    || !health.failed_hops.is_empty()
+                    || health.refusals.keys().any(has_freed_memory);
+                ChainCondition { is_faulty: true, stream_epoch: health.stream_epoch.filter(|_| is_down) }
             }
         };
         let list_conditions =
@@ -51,8 +51,8 @@ impl Preconditions {
             .list_target_chains()
             .any(|(id, _, status)| status.is_pending() || status.is_broken() && get_condition(&id).is_faulty);
         Self {
-            reserved_bytes: verdicts.reclamations.reserved_bytes.clone(),
-            full_nodes: verdicts.reclamations.full_nodes.clone(),
+            reserved_bytes: chain_monitor.reclamations.reserved_bytes.clone(),
+            full_nodes: chain_monitor.reclamations.full_nodes.clone(),
             workloads: step.deployment.iter_workloads().cloned().collect(),
             chains: list_conditions(&step.deployment),
             slot_count: step.deployment.list_target_chains().map(|(_, chain, _)| chain.slot_count).sum(),

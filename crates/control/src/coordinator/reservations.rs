@@ -5,8 +5,8 @@
 
 use super::{
     Step,
+    chain_health::{ChainHealth, ChainMonitor},
     transition::can_serve_requests,
-    verdict::{Verdict, Verdicts},
 };
 use crate::{chain_status::ChainStatus, deployment::Deployment, members::Members};
 use layerpool_planner::{Pool, compute_node_bytes, get_shard_disk_bytes, get_usable_bytes, sum_assigned_bytes};
@@ -191,8 +191,8 @@ impl Deployment {
 }
 
 /// Adds the reservations of the current deployment, once its chains have changed.
-pub(super) fn reserve_deployment(step: &mut Step, verdicts: &Verdicts) {
-    let (deployment, can_serve) = (&step.deployment, can_serve_requests(step, verdicts));
+pub(super) fn reserve_deployment(step: &mut Step, chain_monitor: &ChainMonitor) {
+    let (deployment, can_serve) = (&step.deployment, can_serve_requests(step, chain_monitor));
     let (mut row, mut chains_by_node) = (BTreeMap::<NodeId, Reservation>::new(), BTreeMap::<NodeId, Vec<_>>::new());
     for (id, chain, status) in deployment.list_chains() {
         let is_urgent = match status.is_pending() {
@@ -201,8 +201,9 @@ pub(super) fn reserve_deployment(step: &mut Step, verdicts: &Verdicts) {
             false => status.outage_start_ms.is_some(),
         };
         for node in BTreeSet::from_iter(chain.stages.iter().map(|stage| stage.node)) {
-            let is_loaded =
-                verdicts.get_verdict(&id).is_some_and(|Verdict { observation, .. }| observation.is_loaded(&node));
+            let is_loaded = chain_monitor
+                .get_health(&id)
+                .is_some_and(|ChainHealth { observation, .. }| observation.is_loaded(&node));
             let reservation = row.entry(node).or_default();
             reservation.stage_shards.extend(list_stage_shards(step.members, deployment, chain, node));
             reservation.is_loading |= status.is_pending() || status.is_broken();
@@ -222,16 +223,16 @@ pub(super) fn reserve_deployment(step: &mut Step, verdicts: &Verdicts) {
         row.entry(node).or_default().memory_bytes =
             total_bytes.unwrap_or_else(|| sum_bytes(&[true]).max(sum_bytes(&[false])));
     }
-    for (node, byte_count) in &verdicts.reclamations.preempting_bytes {
+    for (node, byte_count) in &chain_monitor.reclamations.preempting_bytes {
         row.entry(*node).or_default().memory_bytes += byte_count;
     }
-    let listings = deployment.iter_listings().filter(|listing| !deployment.is_default() && listing.is_current());
-    for stage in listings.flat_map(|listing| listing.list_standbys()).flat_map(|standby| standby.stages) {
+    let standby_sets = deployment.iter_standby_sets().filter(|set| !deployment.is_default() && set.is_current());
+    for stage in standby_sets.flat_map(|set| set.list_standbys()).flat_map(|standby| standby.stages) {
         let reservation = row.entry(stage.node).or_default();
         reservation.standby_bytes = reservation.standby_bytes.max(stage.memory.get_total_bytes());
     }
     if let Some(workload) = deployment.requested.as_ref().filter(|_| deployment.is_default()) {
-        for (node, keys) in step.draft.backups.iter_rows() {
+        for (node, keys) in step.next_state.backups.iter_rows() {
             let model = (workload.model, &*workload.profile);
             row.entry(node).or_default().backup_shards =
                 list_shard_sizes(step.members, node, model, keys.iter().copied());

@@ -3,7 +3,7 @@
 //! A node is compared with the others that work at the same time. What slows all of them equally is an error of the
 //! cost model, or hardware that they share, and no other placement would help.
 
-use super::{Step, timer::Timer, verdict::Verdicts};
+use super::{Step, chain_health::ChainMonitor, timer::Timer};
 use crate::{Slowdown, SlowdownState};
 use layerpool_types::{ChainReport, NodeId};
 use std::{collections::BTreeMap, time::Duration};
@@ -43,14 +43,15 @@ struct NodeSpeed {
 }
 
 impl Slowdowns {
-    pub fn update_nodes(&mut self, step: &mut Step, verdicts: &Verdicts) {
+    pub fn update_nodes(&mut self, step: &mut Step, chain_monitor: &ChainMonitor) {
         let elapsed = step.now - self.update_time.replace(step.now).unwrap_or(step.now);
         // A leader that was frozen has observed nothing meanwhile.
         let elapsed = elapsed.min(Timer::MaxEntryInterval * 2);
-        let percentages = list_percentages(step, verdicts);
+        let percentages = list_percentages(step, chain_monitor);
         let reference = self.find_reference(&percentages);
         let has_samples = percentages.values().any(Option::is_some);
-        let mut records = step.draft.summary.get_row(&()).map(|summary| summary.slowdowns.clone()).unwrap_or_default();
+        let mut records =
+            step.next_state.summary.get_row(&()).map(|summary| summary.slowdowns.clone()).unwrap_or_default();
         for (id, record) in &records {
             self.nodes.entry(*id).or_insert_with(|| NodeSpeed::from_record(record));
         }
@@ -69,12 +70,12 @@ impl Slowdowns {
             let previous = records.remove(id).filter(|_| !is_resumed);
             if let Some(record) = node.update_record(previous, step.clock_ms) {
                 if previous != Some(record) {
-                    tracing::info!(?record, "{} has been slow", step.draft.get_node_name(id));
+                    tracing::info!(?record, "{} has been slow", step.next_state.get_node_name(id));
                 }
                 records.insert(*id, record);
             }
         }
-        step.draft.update_summary(|summary| summary.slowdowns = records);
+        step.next_state.update_summary(|summary| summary.slowdowns = records);
     }
 
     /// The median of the other nodes' percentages, for any node below it.
@@ -91,11 +92,11 @@ impl Slowdowns {
 }
 
 /// Every node of a chain that has activated or is being repaired, with its latest sample.
-fn list_percentages(step: &Step, verdicts: &Verdicts) -> BTreeMap<NodeId, Option<u16>> {
+fn list_percentages(step: &Step, chain_monitor: &ChainMonitor) -> BTreeMap<NodeId, Option<u16>> {
     let mut percentages = BTreeMap::<NodeId, Option<u16>>::new();
     let statuses =
         step.deployment.statuses.iter_rows().filter(|(_, status)| !status.is_pending() || status.is_pending_repair());
-    for observation in statuses.filter_map(|(id, _)| Some(&verdicts.get_verdict(&id)?.observation)) {
+    for observation in statuses.filter_map(|(id, _)| Some(&chain_monitor.get_health(&id)?.observation)) {
         for node in &observation.nodes {
             let percent = percentages.entry(*node).or_default();
             if let Some(ChainReport::Loaded { speed_percent, .. }) = observation.reports.get(node) {

@@ -6,13 +6,13 @@
 
 use super::{
     Step,
+    chain_health::{ChainHealth, ChainMonitor},
     grace::{RepairCost, compute_remaining_grace},
-    health::Health,
     hops::Hops,
+    node_health::NodeMonitor,
     succession::{Replacement, commit_plan, list_overlapping_chains},
     timer::Timer,
     transition::ends_streams,
-    verdict::{Verdict, Verdicts},
 };
 use crate::{
     chain_status::{ChainState, ChainStatus},
@@ -46,31 +46,36 @@ struct Source<'a> {
     id: ChainId,
     chain: &'a Chain,
     status: &'a ChainStatus,
-    verdict: &'a Verdict,
+    health: &'a ChainHealth,
     /// Otherwise the streams can still advance, and move only to a standby that has its shards and as many slots.
     is_lost: bool,
     replaces_targets: bool,
 }
 
-pub(super) fn activate_standbys(step: &mut Step, health: &Health, verdicts: &mut Verdicts, hops: &Hops) {
+pub(super) fn activate_standbys(
+    step: &mut Step,
+    node_monitor: &NodeMonitor,
+    chain_monitor: &mut ChainMonitor,
+    hops: &Hops,
+) {
     let (deployment, mut reclamations) = (step.deployment.clone(), Reclamations::default());
     for (id, chain, status) in deployment.list_chains() {
         // An earlier activation of this step may have replaced the chain.
-        let verdict = verdicts.get_verdict(&id).filter(|_| step.deployment.has_status(&id, |now| now == &**status));
-        let Some(source) = verdict.and_then(|verdict| find_source(step, id, chain, status, verdict)) else { continue };
-        let Some(standby) = select_standby(step, health, &source) else { continue };
+        let health = chain_monitor.get_health(&id).filter(|_| step.deployment.has_status(&id, |now| now == &**status));
+        let Some(source) = health.and_then(|health| find_source(step, id, chain, status, health)) else { continue };
+        let Some(standby) = select_standby(step, node_monitor, &source) else { continue };
         // The chain itself may recover sooner than a draining standby has fetched its shards.
         let ends_streams = !source.replaces_targets && !has_stage_shards(step.members, &standby);
         let cost = RepairCost { ends_streams, reload_seconds: f64::INFINITY, ..RepairCost::default() };
-        if !compute_remaining_grace(step, status, source.verdict, cost).is_zero() {
+        if !compute_remaining_grace(step, status, source.health, cost).is_zero() {
             continue;
         } else if source.replaces_targets {
-            replace_targets(step, &source, standby, verdicts, hops);
-        } else if reclaim_memory(step, &source, &standby, verdicts, &mut reclamations) {
+            replace_targets(step, &source, standby, chain_monitor, hops);
+        } else if reclaim_memory(step, &source, &standby, chain_monitor, &mut reclamations) {
             replace_draining_chain(step, &source, standby);
         }
     }
-    verdicts.reclamations = reclamations;
+    chain_monitor.reclamations = reclamations;
 }
 
 fn find_source<'a>(
@@ -78,32 +83,32 @@ fn find_source<'a>(
     id: ChainId,
     chain: &'a Chain,
     status: &'a ChainStatus,
-    verdict: &'a Verdict,
+    health: &'a ChainHealth,
 ) -> Option<Source<'a>> {
-    let (deployment, is_lost) = (&step.deployment, verdict.is_faulty() && verdict.observation.is_interrupted);
+    let (deployment, is_lost) = (&step.deployment, health.is_faulty() && health.observation.is_interrupted);
     let needs_standby = match status.state {
         ChainState::Draining { start_ms, .. } if is_lost => {
-            verdict.has_stream_report() || step.get_age(start_ms) < Timer::DrainTimeout.get_duration()
+            health.has_stream_report() || step.get_age(start_ms) < Timer::DrainTimeout.get_duration()
         }
         ChainState::Pending { stream_epoch: Some(_), .. } => {
-            !verdict.is_faulty() && deployment.is_served(chain) && !has_stage_shards(step.members, chain)
+            !health.is_faulty() && deployment.is_served(chain) && !has_stage_shards(step.members, chain)
         }
-        _ => is_overdue(step, chain, status, verdict),
+        _ => is_overdue(step, chain, status, health),
     };
     let replaces_targets = deployment.is_served(chain) && (is_lost || status.get_phase() != ChainPhase::Draining);
-    (needs_standby && (status.is_pending() || ends_streams(deployment, id, verdict, &[]))).then_some(Source {
+    (needs_standby && (status.is_pending() || ends_streams(deployment, id, health, &[]))).then_some(Source {
         id,
         chain,
         status,
-        verdict,
+        health,
         is_lost,
         replaces_targets,
     })
 }
 
 /// Whether the streams of a working chain have kept an owner waiting for `Timer::OutgoingTimeout`.
-pub(super) fn is_overdue(step: &Step, chain: &Chain, status: &ChainStatus, verdict: &Verdict) -> bool {
-    let wait = match (status.state, verdict.outgoing_time) {
+pub(super) fn is_overdue(step: &Step, chain: &Chain, status: &ChainStatus, health: &ChainHealth) -> bool {
+    let wait = match (status.state, health.outgoing_time) {
         // Without a serving successor, the chain may still be reactivated.
         (ChainState::Draining { start_ms, .. }, _)
             if step.deployment.has_any_status(|other| other.is_target() && other.is_serving()) =>
@@ -120,32 +125,33 @@ pub(super) fn is_overdue(step: &Step, chain: &Chain, status: &ChainStatus, verdi
         })
     };
     wait >= Timer::OutgoingTimeout.get_duration()
-        && verdict.observation.is_linked
-        && verdict.observation.streams.is_some_and(|streams| streams.has_streams)
+        && health.observation.is_linked
+        && health.observation.streams.is_some_and(|streams| streams.has_streams)
         && chain.stages.iter().any(is_reclaimed)
 }
 
 /// The best chain of the streams' plan that does without the faulty nodes and hops of `source`.
-fn select_standby(step: &Step, health: &Health, source: &Source) -> Option<Chain> {
-    let Source { verdict, is_lost, .. } = *source;
+fn select_standby(step: &Step, node_monitor: &NodeMonitor, source: &Source) -> Option<Chain> {
+    let Source { health, is_lost, .. } = *source;
     let can_host = |chain: &Chain, node: &NodeId| {
         let is_willing = step.find_facts(node).is_some_and(|facts| {
-            let keeps_layers = is_lost && verdict.observation.nodes.contains(node) && !facts.is_exiting;
+            let keeps_layers = is_lost && health.observation.nodes.contains(node) && !facts.is_exiting;
             !facts.availability.has_freed_memory() && (facts.availability != Availability::Draining || keeps_layers)
         });
         is_willing
-            && step.draft.is_admitted(node)
+            && step.next_state.is_admitted(node)
             && is_reachable(step.members, node)
-            && !(health.is_silent(step.now, node)
-                || health.is_excluded(step, node)
-                || verdict.refusals.contains_key(node))
+            && !(node_monitor.is_silent(step.now, node)
+                || node_monitor.is_excluded(step, node)
+                || health.refusals.contains_key(node))
             && !lacks_shard_source(step.members, chain, *node)
     };
-    let failed_paths = BTreeSet::from_iter(step.draft.list_failed_paths().chain(verdict.failed_hops.keys().copied()));
+    let failed_paths =
+        BTreeSet::from_iter(step.next_state.list_failed_paths().chain(health.failed_hops.keys().copied()));
     let find_conflicts = |chain: &Chain| step.reservations.find_conflicts(step.members, &chain.stages);
     let workload = step.deployment.served.as_ref().filter(|_| source.replaces_targets);
     let standbys = step.deployment.list_reserve_chains(source.chain.get_model_key()).into_iter().filter(|chain| {
-        Some(chain.epoch) <= verdict.stream_epoch
+        Some(chain.epoch) <= health.stream_epoch
             && (is_lost || chain.slot_count >= source.chain.slot_count && has_stage_shards(step.members, chain))
             && (is_lost || !source.replaces_targets || list_bystanders(step, source, chain).is_empty())
             && (!source.status.is_pending() || find_conflicts(chain) <= find_conflicts(source.chain))
@@ -182,9 +188,9 @@ fn list_bystanders(step: &Step, source: &Source, standby: &Chain) -> Vec<ChainId
     list_overlapping_chains(&step.deployment, standby, &others)
 }
 
-fn replace_targets(step: &mut Step, source: &Source, standby: Chain, verdicts: &Verdicts, hops: &Hops) {
+fn replace_targets(step: &mut Step, source: &Source, standby: Chain, chain_monitor: &ChainMonitor, hops: &Hops) {
     for Stage { node, .. } in &standby.stages {
-        step.draft.nodes.update_row(*node, |record| record.budget_bytes = step.members[node].facts.budget_bytes);
+        step.next_state.nodes.update_row(*node, |record| record.budget_bytes = step.members[node].facts.budget_bytes);
     }
     let replacement = Replacement {
         replaced: [list_successors(step, source), list_bystanders(step, source, &standby)].concat(),
@@ -204,7 +210,7 @@ fn replace_targets(step: &mut Step, source: &Source, standby: Chain, verdicts: &
         ..Replacement::default()
     };
     let workload = step.deployment.served.clone().expect("the standby has the served workload");
-    commit_plan(step, &workload, vec![replacement], hops, verdicts);
+    commit_plan(step, &workload, vec![replacement], hops, chain_monitor);
 }
 
 /// Returns whether the draining `standby` can load. Otherwise it adds the memory that is to be freed to `reclamations`.
@@ -212,7 +218,7 @@ fn reclaim_memory(
     step: &Step,
     source: &Source,
     standby: &Chain,
-    verdicts: &Verdicts,
+    chain_monitor: &ChainMonitor,
     reclamations: &mut Reclamations,
 ) -> bool {
     let add_bytes = |byte_counts: &mut BTreeMap<NodeId, u64>| {
@@ -223,9 +229,10 @@ fn reclaim_memory(
     };
     // The repair of the served model goes first, and takes any memory that it needs.
     let targets = Vec::from_iter(step.deployment.list_target_chains());
-    let has_faulty_target = targets.iter().any(|(id, ..)| verdicts.get_verdict(id).is_some_and(Verdict::is_faulty));
+    let has_faulty_target =
+        targets.iter().any(|(id, ..)| chain_monitor.get_health(id).is_some_and(ChainHealth::is_faulty));
     let is_repairing = has_faulty_target || targets.iter().any(|(_, _, status)| status.is_pending_repair());
-    let fault_age = step.now - source.verdict.fault_time.unwrap_or(step.now);
+    let fault_age = step.now - source.health.fault_time.unwrap_or(step.now);
     let awaits_repair = has_faulty_target && fault_age < Timer::StandbyCommitTimeout.get_duration();
     let full_nodes = list_full_nodes(step, source.id, standby, false);
     if !source.is_lost && preempts_others(step, source.id, standby) {
@@ -236,7 +243,7 @@ fn reclaim_memory(
     } else if full_nodes.is_empty() && !awaits_repair {
         return true;
     }
-    let start_time = verdicts.reclamations.start_times.get(&source.id).copied().filter(|_| !is_repairing);
+    let start_time = chain_monitor.reclamations.start_times.get(&source.id).copied().filter(|_| !is_repairing);
     let start_time = *reclamations.start_times.entry(source.id).or_insert(start_time.unwrap_or(step.now));
     let target_chains = Vec::from_iter(targets.iter().map(|(_, chain, _)| &***chain).chain([standby]));
     let is_planned = full_nodes.iter().all(|node| fits_node(step, &target_chains, *node, false));
@@ -286,7 +293,7 @@ fn replace_draining_chain(step: &mut Step, source: &Source, standby: Chain) {
     let status = ChainStatus {
         epoch: source.status.epoch.max(id.epoch),
         outage_start_ms: Some(step.clock_ms),
-        min_stream_epoch: source.verdict.stream_epoch.unwrap_or(id.epoch),
+        min_stream_epoch: source.health.stream_epoch.unwrap_or(id.epoch),
         predecessor: Some(source.id),
         hops: vec![None; standby.stages.len()],
         ..source.status.clone()

@@ -1,6 +1,6 @@
-//! Adds plans to the draft, and keeps track of which chains take the place of which.
+//! Adds plans to the next state, and keeps track of which chains take the place of which.
 
-use super::{Step, hops::Hops, verdict::Verdicts};
+use super::{Step, chain_health::ChainMonitor, hops::Hops};
 use crate::{
     PlanRecord,
     chain_status::{ChainState, ChainStatus},
@@ -53,13 +53,13 @@ pub(super) fn find_reserve_chain<'a>(reserve_chains: &'a [Chain], layout: &Chain
     reserve_chains.iter().find(|chain| chain.slot_count == layout.slot_count && chain.stages == layout.stages)
 }
 
-/// Adds the next numbered plan to the draft, with its new chains pending. `replacements` is not empty.
+/// Adds the next numbered plan to the next state, with its new chains pending. `replacements` is not empty.
 pub(super) fn commit_plan(
     step: &mut Step,
     workload: &Workload,
     replacements: Vec<Replacement>,
     hops: &Hops,
-    verdicts: &Verdicts,
+    chain_monitor: &ChainMonitor,
 ) {
     let mut reason = replacements[0].reason.clone();
     match replacements.iter().filter(|replacement| replacement.reason != reason).count() {
@@ -68,12 +68,12 @@ pub(super) fn commit_plan(
     }
     // A break that has begun since the decision must not end streams that would have finished on their chain.
     for id in replacements.iter().flat_map(|replacement| &replacement.replaced) {
-        if verdicts.get_verdict(id).is_some_and(|verdict| verdict.is_relinking(step.now)) {
+        if chain_monitor.get_health(id).is_some_and(|health| health.is_relinking(step.now)) {
             step.deployment.statuses.update_row(*id, |status| status.outage_start_ms = None);
         }
     }
     let (reserve_chains, clock_ms) = (list_reserve_chains(&step.deployment, workload), step.clock_ms);
-    add_plan(step, verdicts, reason, |placement, epoch| {
+    add_plan(step, chain_monitor, reason, |placement, epoch| {
         let mut all_ids = Vec::new();
         for Replacement { replaced, added, standbys, .. } in replacements {
             if added.is_empty() {
@@ -96,7 +96,9 @@ pub(super) fn commit_plan(
                         && chain.epoch < epoch;
                     (replaced.contains(id) && status.is_broken() || is_lost_drain) && old.can_exchange_streams(chain)
                 });
-                Some(broken.filter_map(|(id, _, _)| verdicts.get_verdict(&id)?.stream_epoch).min()?.max(chain.epoch))
+                Some(
+                    broken.filter_map(|(id, _, _)| chain_monitor.get_health(&id)?.stream_epoch).min()?.max(chain.epoch),
+                )
             };
             let (predecessor, mut ids) = (replaced.iter().find_map(find_predecessor), Vec::new());
             for (layout, standbys) in added.into_iter().zip(standbys) {
@@ -118,7 +120,7 @@ pub(super) fn commit_plan(
                 let id = chain.compute_id();
                 placement.chains.insert_row(id, chain);
                 placement.statuses.insert_row(id, status);
-                placement.add_listing(id, &standbys);
+                placement.add_standby_set(id, &standbys);
                 ids.push(id);
             }
             claim_superseded_nodes(placement, &ids);
@@ -144,12 +146,16 @@ fn release_chain(placement: &mut Placement, id: ChainId, clock_ms: u64) {
 }
 
 /// Adds a plan that keeps every chain and lists more standbys. It needs no loading, so it is active at once.
-pub(super) fn commit_standbys(step: &mut Step, standbys: BTreeMap<ChainId, Vec<ChainLayout>>, verdicts: &Verdicts) {
+pub(super) fn commit_standbys(
+    step: &mut Step,
+    standbys: BTreeMap<ChainId, Vec<ChainLayout>>,
+    chain_monitor: &ChainMonitor,
+) {
     let count: usize = standbys.values().map(Vec::len).sum();
     let reason = format!("listed {count} more standby chain{}; no layer moves", if count == 1 { "" } else { "s" });
-    add_plan(step, verdicts, reason, |placement, epoch| {
+    add_plan(step, chain_monitor, reason, |placement, epoch| {
         placement.update_summary(|summary| summary.active_epoch = epoch);
-        standbys.iter().for_each(|(id, layouts)| placement.add_listing(*id, layouts));
+        standbys.iter().for_each(|(id, layouts)| placement.add_standby_set(*id, layouts));
         standbys.into_keys().take(1).collect()
     });
 }
@@ -157,15 +163,15 @@ pub(super) fn commit_standbys(step: &mut Step, standbys: BTreeMap<ChainId, Vec<C
 /// `change_chains` is given the new epoch, and returns the chains to record.
 fn add_plan(
     step: &mut Step,
-    verdicts: &Verdicts,
+    chain_monitor: &ChainMonitor,
     reason: String,
     change_chains: impl FnOnce(&mut Placement, u64) -> Vec<ChainId>,
 ) {
-    let (placement, epoch) = (&mut step.deployment.placement, step.draft.header.get_next_epoch());
+    let (placement, epoch) = (&mut step.deployment.placement, step.next_state.header.get_next_epoch());
     // A stream of the active plan may have started since the last reports.
     let oldest_stream_epoch =
-        verdicts.find_oldest_stream_epoch().unwrap_or(u64::MAX).min(placement.get_summary().active_epoch);
-    step.draft.header.epoch = epoch;
+        chain_monitor.find_oldest_stream_epoch().unwrap_or(u64::MAX).min(placement.get_summary().active_epoch);
+    step.next_state.header.epoch = epoch;
     placement.update_summary(|summary| summary.epoch = epoch);
     tracing::info!("committing plan {epoch}: {reason}");
     let ids = change_chains(placement, epoch);
@@ -278,20 +284,20 @@ mod tests {
         let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
         let replacement =
             Replacement { replaced: replaced.to_vec(), added, standbys: vec![Vec::new()], ..Replacement::default() };
-        commit_plan(step, &build_workload(0), vec![replacement], &Hops::default(), &Verdicts::default());
+        commit_plan(step, &build_workload(0), vec![replacement], &Hops::default(), &ChainMonitor::default());
         step.deployment.chains.iter_rows().next_back().unwrap().0
     }
 
     #[test]
     fn abort_does_not_revive_a_chain_whose_node_was_given_away() {
         let (members, outbox) = (&Arc::default(), &mut Outbox::default());
-        let (draft, deployment, reservations) = Default::default();
+        let (next_state, deployment, reservations) = Default::default();
         let mut step = Step {
             now: Duration::ZERO,
             clock_ms: 0,
             unix_seconds: 0,
             members,
-            draft,
+            next_state,
             deployment,
             reservations,
             outbox,

@@ -59,7 +59,7 @@ define_timers! {
     /// Between pings to a silent node.
     SilentPingInterval = 1_000,
 
-    // Verdicts on nodes.
+    // Faults of nodes.
     /// A chain that is not serving has stalled once no stage's report changes for at least this long.
     MinStallTimeout = 120_000,
     /// The stall timeout of a loaded node that cannot connect to itself. It exceeds `StreamGrace`.
@@ -82,7 +82,7 @@ define_timers! {
     /// Each further slowdown of the node doubles that, up to this.
     MaxSlowdownLifetime = 4 * 3_600_000,
 
-    // Verdicts on hops and paths.
+    // Faults of hops and paths.
     /// How long a link to a running, loaded node may take to open.
     HopTimeout = 3_000,
     /// The same while that node fetches or loads, since a shard transfer fills its link.
@@ -137,13 +137,13 @@ define_timers! {
     /// Cluster clock. A drain ends with its last request, or after this long if the chain has no stream.
     DrainTimeout = 2 * 3_600_000,
     /// Cluster clock. Bounds a drain that keeps new requests waiting. On a 420 GB model, a prompt of 32,768 tokens and
-    /// its answer take up to this long.
+    /// its stream take up to this long.
     BlockingDrainTimeout = 30 * 60_000,
     /// Cluster clock. After keeping new requests waiting for this long, a draining chain becomes outgoing.
     ReactivationDelay = 60_000,
     /// It becomes active once no pending chain has had all its shards for this long, as when a fault has changed the plan.
     FetchReactivationDelay = 10_000,
-    /// An owner waits this long for answers that cannot move to the planned chain, before a standby of theirs replaces it.
+    /// An owner waits this long for streams that cannot move to the planned chain, before a standby of theirs replaces it.
     OutgoingTimeout = 60_000,
 
     // Planning.

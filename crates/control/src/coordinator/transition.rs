@@ -4,11 +4,11 @@
 
 use super::{
     Step,
+    chain_health::{ChainHealth, ChainMonitor},
     grace::{RepairCost, compute_remaining_grace},
     standby::is_overdue,
     succession::{hand_over_chain, list_overlapping_chains, remove_pending_chain, supersede_chain},
     timer::Timer,
-    verdict::{Verdict, Verdicts},
 };
 use crate::{
     SlowdownState,
@@ -47,23 +47,28 @@ struct Subject<'a> {
     id: ChainId,
     chain: &'a Arc<Chain>,
     status: &'a ChainStatus,
-    verdict: &'a Verdict,
+    health: &'a ChainHealth,
     step: &'a Step<'a>,
-    verdicts: &'a Verdicts,
+    chain_monitor: &'a ChainMonitor,
 }
 
 /// Records each chain's outage and oldest stream. Returns the replaced chains that have linked again.
-pub(super) fn record_observations(step: &mut Step, verdicts: &Verdicts, raises_stream_epochs: bool) -> Vec<ChainId> {
+pub(super) fn record_observations(
+    step: &mut Step,
+    chain_monitor: &ChainMonitor,
+    raises_stream_epochs: bool,
+) -> Vec<ChainId> {
     // The epochs are rounded down to a plan that has listed standbys for the chain, so that few streams cause a commit.
     let mut min_epochs = BTreeMap::new();
-    for ((id, epoch), _) in step.deployment.listings.iter_rows() {
-        if let Some(streams) = verdicts.get_verdict(&id).and_then(|verdict| verdict.observation.streams) {
+    for ((id, epoch), _) in step.deployment.standby_sets.iter_rows() {
+        if let Some(streams) = chain_monitor.get_health(&id).and_then(|health| health.observation.streams) {
             let min_epoch = min_epochs.entry(id).or_insert(id.epoch);
             *min_epoch = if epoch <= streams.oldest_epoch { epoch } else { *min_epoch };
         }
     }
     let mut recovered_ids = Vec::new();
-    for (id, Verdict { observation, .. }) in verdicts.iter_verdicts().filter(|(_, verdict)| !verdict.is_pending()) {
+    for (id, ChainHealth { observation, .. }) in chain_monitor.iter_chains().filter(|(_, health)| !health.is_pending())
+    {
         step.deployment.statuses.update_row(id, |status| {
             if observation.is_interrupted {
                 status.outage_start_ms.get_or_insert(step.clock_ms);
@@ -83,14 +88,14 @@ pub(super) fn record_observations(step: &mut Step, verdicts: &Verdicts, raises_s
 }
 
 /// Pending chains go first, since their activation retires others.
-pub(super) fn reconcile_chains(step: &mut Step, verdicts: &Verdicts, recovered_ids: &[ChainId]) {
+pub(super) fn reconcile_chains(step: &mut Step, chain_monitor: &ChainMonitor, recovered_ids: &[ChainId]) {
     let run_pass = |step: &mut Step, is_included: fn(&ChainStatus) -> bool| {
-        let waiting_nodes = list_waiting_nodes(step, verdicts);
+        let waiting_nodes = list_waiting_nodes(step, chain_monitor);
         for (id, _) in step.deployment.statuses.clone().iter_rows().filter(|(_, status)| is_included(status)) {
-            let subject = Subject::new(step, verdicts, id);
+            let subject = Subject::new(step, chain_monitor, id);
             if let Some(transition) = subject.and_then(|subject| subject.reconcile_chain(&waiting_nodes, recovered_ids))
             {
-                apply_transition(step, verdicts, id, transition);
+                apply_transition(step, chain_monitor, id, transition);
             }
         }
         update_served_workload(step)
@@ -101,7 +106,7 @@ pub(super) fn reconcile_chains(step: &mut Step, verdicts: &Verdicts, recovered_i
     }
 }
 
-fn apply_transition(step: &mut Step, verdicts: &Verdicts, id: ChainId, transition: Transition) {
+fn apply_transition(step: &mut Step, chain_monitor: &ChainMonitor, id: ChainId, transition: Transition) {
     let deployment = &mut step.deployment;
     let ChainStatus { state, epoch, .. } = **deployment.statuses.get_row(&id).expect("the chain is in service");
     let set_state = |placement: &mut Placement, state| placement.statuses.update_row(id, |status| status.state = state);
@@ -114,7 +119,7 @@ fn apply_transition(step: &mut Step, verdicts: &Verdicts, id: ChainId, transitio
     );
     if is_draining && matches!(transition, Transition::Reactivate | Transition::MakeOutgoing { .. }) {
         tracing::info!("a draining chain of plan {epoch} takes requests again, since its successor cannot load yet");
-        let pending_ids = Vec::from_iter(iter_pending_chains(deployment, verdicts).map(|(id, _)| id));
+        let pending_ids = Vec::from_iter(iter_pending_chains(deployment, chain_monitor).map(|(id, _)| id));
         set_state(deployment, ChainState::Active);
         supersede_chain(deployment, id, &pending_ids);
     }
@@ -143,7 +148,7 @@ fn apply_transition(step: &mut Step, verdicts: &Verdicts, id: ChainId, transitio
             hand_over_chain(
                 deployment,
                 id,
-                verdicts.get_verdict(&id).and_then(|verdict| verdict.stream_epoch),
+                chain_monitor.get_health(&id).and_then(|health| health.stream_epoch),
                 &successors,
             );
         }
@@ -173,21 +178,21 @@ fn update_served_workload(step: &mut Step) -> bool {
     if !is_serving || !deployment.is_default() {
         return false;
     }
-    step.draft.serve_requested_selection();
+    step.next_state.serve_requested_selection();
     std::mem::replace(&mut step.deployment.served, step.deployment.requested.clone()) != step.deployment.served
 }
 
 /// Omits the chains that the current step has added.
 fn iter_pending_chains<'a>(
     placement: &'a Placement,
-    verdicts: &'a Verdicts,
-) -> impl Iterator<Item = (ChainId, &'a Verdict)> {
-    verdicts.iter_verdicts().filter(|(id, _)| placement.has_status(id, ChainStatus::is_pending))
+    chain_monitor: &'a ChainMonitor,
+) -> impl Iterator<Item = (ChainId, &'a ChainHealth)> {
+    chain_monitor.iter_chains().filter(|(id, _)| placement.has_status(id, ChainStatus::is_pending))
 }
 
 /// The nodes on which a pending chain needs nothing more than the memory of an older chain of its deployment.
-fn list_waiting_nodes(step: &Step, verdicts: &Verdicts) -> BTreeSet<NodeId> {
-    let pending = iter_pending_chains(&step.deployment, verdicts).map(|(_, verdict)| &verdict.observation);
+fn list_waiting_nodes(step: &Step, chain_monitor: &ChainMonitor) -> BTreeSet<NodeId> {
+    let pending = iter_pending_chains(&step.deployment, chain_monitor).map(|(_, health)| &health.observation);
     pending
         .filter(|observation| {
             observation.is_fetched() && !step.iter_blocked_nodes().any(|node| observation.is_waiting(node))
@@ -199,30 +204,33 @@ fn list_waiting_nodes(step: &Step, verdicts: &Verdicts) -> BTreeSet<NodeId> {
 
 /// A pending chain is blocked while it is fetching and a shard has no source, or it is faulty and the planner's `error`
 /// prevents its repair.
-pub(super) fn mark_blocked_chains(placement: &mut Placement, verdicts: &Verdicts, error: Option<&PlacementError>) {
+pub(super) fn mark_blocked_chains(
+    placement: &mut Placement,
+    chain_monitor: &ChainMonitor,
+    error: Option<&PlacementError>,
+) {
     let lacks_source = matches!(error, Some(PlacementError::NoSource { .. }));
-    for (id, verdict) in verdicts.iter_verdicts() {
+    for (id, health) in chain_monitor.iter_chains() {
         placement.statuses.update_row(id, |status| {
             if let ChainState::Pending { is_blocked, .. } = &mut status.state {
-                *is_blocked =
-                    lacks_source && !verdict.observation.is_fetched() || error.is_some() && verdict.is_faulty();
+                *is_blocked = lacks_source && !health.observation.is_fetched() || error.is_some() && health.is_faulty();
             }
         });
     }
 }
 
 /// Whether a chain of the current deployment serves, or drains and can take requests again.
-pub(super) fn can_serve_requests(step: &Step, verdicts: &Verdicts) -> bool {
+pub(super) fn can_serve_requests(step: &Step, chain_monitor: &ChainMonitor) -> bool {
     step.deployment.has_any_status(ChainStatus::is_serving)
-        || verdicts
-            .iter_verdicts()
-            .filter_map(|(id, _)| Subject::new(step, verdicts, id))
+        || chain_monitor
+            .iter_chains()
+            .filter_map(|(id, _)| Subject::new(step, chain_monitor, id))
             .any(|each| each.can_reactivate())
 }
 
 /// Whether the chain `id` has a stream whose plan lists no other chain that serves or loads, apart from `excluded_ids`.
-pub(super) fn ends_streams(placement: &Placement, id: ChainId, verdict: &Verdict, excluded_ids: &[ChainId]) -> bool {
-    let Some((chain, epoch)) = placement.chains.get_row(&id).zip(verdict.stream_epoch) else { return false };
+pub(super) fn ends_streams(placement: &Placement, id: ChainId, health: &ChainHealth, excluded_ids: &[ChainId]) -> bool {
+    let Some((chain, epoch)) = placement.chains.get_row(&id).zip(health.stream_epoch) else { return false };
     !placement.list_target_chains().any(|(other_id, other, status)| {
         let is_other = other_id != id && !excluded_ids.contains(&other_id);
         is_other && other.epoch <= epoch && other.can_exchange_streams(chain) && !status.is_broken()
@@ -230,19 +238,19 @@ pub(super) fn ends_streams(placement: &Placement, id: ChainId, verdict: &Verdict
 }
 
 impl<'a> Subject<'a> {
-    fn new(step: &'a Step<'a>, verdicts: &'a Verdicts, id: ChainId) -> Option<Self> {
+    fn new(step: &'a Step<'a>, chain_monitor: &'a ChainMonitor, id: ChainId) -> Option<Self> {
         let (chain, status) = step.deployment.find_chain(&id)?;
-        Some(Self { id, chain, status, verdict: verdicts.get_verdict(&id)?, step, verdicts })
+        Some(Self { id, chain, status, health: chain_monitor.get_health(&id)?, step, chain_monitor })
     }
 
     /// `waiting_nodes` is the result of `list_waiting_nodes`, and `recovered_ids` that of `record_observations`.
     fn reconcile_chain(&self, waiting_nodes: &BTreeSet<NodeId>, recovered_ids: &[ChainId]) -> Option<Transition> {
-        let (observation, is_memory_needed) = (&self.verdict.observation, self.holds_any_node(waiting_nodes));
+        let (observation, is_memory_needed) = (&self.health.observation, self.holds_any_node(waiting_nodes));
         match self.status.state {
             ChainState::Pending { .. } => (self.find_abort_reason(recovered_ids).map(Transition::Abort))
                 .or((observation.is_linked && observation.is_fetched()).then_some(Transition::Activate)),
             ChainState::Draining { start_ms, is_final } => self.reconcile_drain(start_ms, is_final, is_memory_needed),
-            _ if self.verdict.preemption.is_some() || !self.step.deployment.is_served(self.chain) => {
+            _ if self.health.preemption.is_some() || !self.step.deployment.is_served(self.chain) => {
                 Some(self.retire_chain(false))
             }
             _ if self.status.is_target() => None,
@@ -256,12 +264,12 @@ impl<'a> Subject<'a> {
             Vec::from_iter(deployment.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&self.id)));
         if !deployment.is_requested(self.chain) && !deployment.is_served(self.chain) {
             Some("the model changed")
-        } else if self.verdict.preemption.is_some() {
+        } else if self.health.preemption.is_some() {
             Some("a model of higher priority needs its memory or disk space")
         } else if !predecessors.iter().any(|(id, _)| stream_epoch.is_none_or(|epoch| id.is_listed_by(epoch))) {
             // With nothing to fall back to, for its streams too, a faulty pending chain stays as the base of its own repair.
             None
-        } else if self.verdict.is_faulty() {
+        } else if self.health.is_faulty() {
             Some("a node refused, stalled or failed")
         } else {
             let has_same_plan = |id: &ChainId| deployment.has_status(id, |other| other.epoch == self.status.epoch);
@@ -270,19 +278,20 @@ impl<'a> Subject<'a> {
                 && predecessors
                     .iter()
                     .all(|(_, status)| status.is_serving() && status.successors.iter().all(has_same_plan));
-            (has_recovered && !self.verdict.observation.is_linked).then_some("the broken chain recovered")
+            (has_recovered && !self.health.observation.is_linked).then_some("the broken chain recovered")
         }
     }
 
     /// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
     /// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
     fn reconcile_superseded_chain(&self, is_memory_needed: bool) -> Option<Transition> {
-        let (Self { status, verdict, step, .. }, deployment) = (self, &self.step.deployment);
+        let (Self { status, health, step, .. }, deployment) = (self, &self.step.deployment);
         let pending_ids =
             Vec::from_iter(status.successors.iter().filter(|id| deployment.has_status(id, ChainStatus::is_pending)));
         if pending_ids.is_empty() || is_memory_needed && status.state == ChainState::Replaced {
             return Some(self.retire_chain(false));
-        } else if !is_memory_needed || !status.is_broken() && !pending_ids.iter().all(|id| self.verdicts.is_fetched(id))
+        } else if !is_memory_needed
+            || !status.is_broken() && !pending_ids.iter().all(|id| self.chain_monitor.is_fetched(id))
         {
             return None;
         }
@@ -298,11 +307,11 @@ impl<'a> Subject<'a> {
             Some(Transition::ActivatePlan(other_epoch))
         } else if continuation.is_some_and(|id| self.can_move_streams(id)) {
             Some(removal)
-        } else if status.is_broken() && verdict.stream_epoch.is_some() {
+        } else if status.is_broken() && health.stream_epoch.is_some() {
             // The planner first gets its chance to abort the change for a standby. A refusal gets no grace for that.
             let timeout =
-                if verdict.refusals.is_empty() { Timer::StandbyDecisionTimeout } else { Timer::StandbyCommitTimeout };
-            (verdict.fault_time.is_none_or(|time| step.now >= time + timeout) && self.has_lost_streams())
+                if health.refusals.is_empty() { Timer::StandbyDecisionTimeout } else { Timer::StandbyCommitTimeout };
+            (health.fault_time.is_none_or(|time| step.now >= time + timeout) && self.has_lost_streams())
                 .then_some(removal)
         } else if matches!(status.state, ChainState::Outgoing { .. }) && continuation.is_none() {
             streams.is_some_and(|streams| !streams.has_early_stream).then(|| self.retire_chain(is_reactivated))
@@ -318,19 +327,19 @@ impl<'a> Subject<'a> {
 
     /// Streams that are still open when a drain times out end with an error.
     fn reconcile_drain(&self, start_ms: u64, is_final: bool, is_memory_needed: bool) -> Option<Transition> {
-        let (Self { verdict, step, .. }, deployment) = (self, &self.step.deployment);
+        let (Self { health, step, .. }, deployment) = (self, &self.step.deployment);
         let has_lasted = |timer: Timer| step.get_age(start_ms) >= timer.get_duration();
         let is_blocking =
-            is_memory_needed && !deployment.has_any_status(ChainStatus::is_serving) || verdict.preemption.is_some();
+            is_memory_needed && !deployment.has_any_status(ChainStatus::is_serving) || health.preemption.is_some();
         let has_timed_out = match is_blocking {
             true => has_lasted(Timer::BlockingDrainTimeout),
-            false => has_lasted(Timer::DrainTimeout) && verdict.stream_epoch.is_none(),
+            false => has_lasted(Timer::DrainTimeout) && health.stream_epoch.is_none(),
         };
-        let awaits_memory = self.verdicts.reclamations.waiting_chain_ids.contains(&self.id)
+        let awaits_memory = self.chain_monitor.reclamations.waiting_chain_ids.contains(&self.id)
             && !(is_memory_needed && deployment.has_any_status(ChainStatus::is_pending_repair));
         let pending_continuation = self.find_continuation();
         let continuation = pending_continuation.filter(|_| is_memory_needed);
-        if !verdict.observation.has_requests && !verdict.has_arrivals()
+        if !health.observation.has_requests && !health.has_arrivals()
             || has_timed_out
             || self.has_lost_streams() && !awaits_memory
             || continuation.or(self.find_urgent_successor()).is_some_and(|id| self.can_move_streams(id))
@@ -343,11 +352,11 @@ impl<'a> Subject<'a> {
             Some(_) => streams.has_streams,
             None => is_memory_needed && streams.has_early_stream && !is_final && has_lasted(Timer::ReactivationDelay),
         });
-        let pending = Vec::from_iter(iter_pending_chains(deployment, self.verdicts).map(|(_, other)| other));
+        let pending = Vec::from_iter(iter_pending_chains(deployment, self.chain_monitor).map(|(_, other)| other));
         let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
             && pending.iter().all(|other| step.now >= other.fetched_time + Timer::FetchReactivationDelay);
         let awaits_node =
-            |other: &&Verdict, node| other.observation.nodes.contains(node) && !other.observation.is_loaded(node);
+            |other: &&ChainHealth, node| other.observation.nodes.contains(node) && !other.observation.is_loaded(node);
         let awaits_preemption = !is_memory_needed
             && step.iter_blocked_nodes().any(|node| pending.iter().any(|other| awaits_node(other, node)));
         match blocks_requests {
@@ -358,8 +367,7 @@ impl<'a> Subject<'a> {
 
     /// A broken chain drains only if it has streams that no repair has taken, so that they get the usual wait.
     fn retire_chain(&self, is_final: bool) -> Transition {
-        match self.status.state == ChainState::Replaced
-            || self.status.is_broken() && self.verdict.stream_epoch.is_none()
+        match self.status.state == ChainState::Replaced || self.status.is_broken() && self.health.stream_epoch.is_none()
         {
             true => Transition::Remove { successors: self.status.successors.clone() },
             false => Transition::Drain { is_final },
@@ -368,7 +376,7 @@ impl<'a> Subject<'a> {
 
     /// The streams of a linked chain, whose first stage has them all.
     fn find_streams(&self) -> Option<StreamSummary> {
-        self.verdict.observation.streams.filter(|_| self.verdict.observation.is_linked)
+        self.health.observation.streams.filter(|_| self.health.observation.is_linked)
     }
 
     fn holds_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
@@ -388,40 +396,42 @@ impl<'a> Subject<'a> {
     /// memory. Once an owner's wait is overdue, any serving chain of their plan counts.
     fn find_urgent_successor(&self) -> Option<ChainId> {
         let mut serving = self.step.deployment.list_target_chains().filter(|(_, _, status)| status.is_serving());
-        if is_overdue(self.step, self.chain, self.status, self.verdict) {
+        if is_overdue(self.step, self.chain, self.status, self.health) {
             return serving.map(|(id, ..)| id).find(|id| self.can_move_streams(*id));
         }
-        let has_slow_stage = self.step.draft.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
-            slowdown.state == SlowdownState::Confirmed && self.verdict.observation.nodes.contains(node)
+        let has_slow_stage = self.step.next_state.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
+            slowdown.state == SlowdownState::Confirmed && self.health.observation.nodes.contains(node)
         });
         let successor = serving
             .find(|(_, chain, status)| status.predecessor == Some(self.id) && chain.can_exchange_streams(self.chain));
         successor
             .map(|(id, ..)| id)
-            .filter(|_| has_slow_stage || self.holds_any_node(&self.verdicts.reclamations.full_nodes))
+            .filter(|_| has_slow_stage || self.holds_any_node(&self.chain_monitor.reclamations.full_nodes))
     }
 
     /// Whether `continuation` is listed by the plan of every stream that this chain has or may still admit.
     fn can_move_streams(&self, continuation: ChainId) -> bool {
         let move_epoch = self.step.deployment.find_move_epoch(self.chain, &continuation);
-        self.verdict.observation.streams.zip(move_epoch).is_some_and(|(streams, epoch)| streams.oldest_epoch >= epoch)
+        self.health.observation.streams.zip(move_epoch).is_some_and(|(streams, epoch)| streams.oldest_epoch >= epoch)
     }
 
     /// Whether the chain is interrupted, and has no stream that could still complete on it. One that cannot start to reload,
     /// for lack of shards or memory, is awaited no longer than an absent stage.
     fn has_lost_streams(&self) -> bool {
-        let (Self { status, verdict, step, .. }, observation) = (self, &self.verdict.observation);
+        let (Self { status, health, step, .. }, observation) = (self, &self.health.observation);
         let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
-        if !verdict.is_faulty() {
+        if !health.is_faulty() {
             let is_reloading = observation.is_fetched() && !observation.has_waiting_node();
             return !is_reloading && step.get_age(start_ms) >= Timer::MaxGrace.get_duration();
         }
         // The chain may recover before another has fetched its shards.
-        let fetching =
-            step.deployment.list_chains().filter(|(id, _, other)| other.is_pending() && !self.verdicts.is_fetched(id));
+        let fetching = step
+            .deployment
+            .list_chains()
+            .filter(|(id, _, other)| other.is_pending() && !self.chain_monitor.is_fetched(id));
         let ends_streams =
-            ends_streams(&step.deployment, self.id, verdict, &Vec::from_iter(fetching.map(|(id, ..)| id)));
-        compute_remaining_grace(step, status, verdict, RepairCost { ends_streams, ..RepairCost::default() }).is_zero()
+            ends_streams(&step.deployment, self.id, health, &Vec::from_iter(fetching.map(|(id, ..)| id)));
+        compute_remaining_grace(step, status, health, RepairCost { ends_streams, ..RepairCost::default() }).is_zero()
     }
 
     /// Whether a draining chain works and has the served workload, no chain of the newest plan is active, and only pending
@@ -434,8 +444,8 @@ impl<'a> Subject<'a> {
             .list_chains()
             .filter(|(id, _, status)| *id != self.id && !status.is_pending() && !runs_beside(status));
         self.status.get_phase() == ChainPhase::Draining
-            && self.verdict.observation.is_linked
-            && self.verdict.preemption.is_none()
+            && self.health.observation.is_linked
+            && self.health.preemption.is_none()
             && deployment.is_served(self.chain)
             && deployment.list_target_chains().all(|(_, _, status)| status.is_pending())
             && list_overlapping_chains(deployment, self.chain, &Vec::from_iter(others.map(|(id, ..)| id))).is_empty()

@@ -48,10 +48,10 @@ impl VoterSelector {
         is_leaving: impl Fn(&NodeId) -> bool,
     ) {
         let now = step.now;
-        if !step.draft.header.voters.outgoing.is_empty() {
-            return step.draft.header.voters.outgoing.clear();
+        if !step.next_state.header.voters.outgoing.is_empty() {
+            return step.next_state.header.voters.outgoing.clear();
         }
-        let current = step.draft.header.voters.current.clone();
+        let current = step.next_state.header.voters.current.clone();
         // During an upgrade, only a voter that is absent for longer than a reboot is replaced. Otherwise the votes would
         // follow the machines that are upgraded last, and the others would wait for those.
         let is_upgrading = !current.is_disjoint(&self.other_release_nodes) && !current.iter().any(&is_leaving);
@@ -69,8 +69,9 @@ impl VoterSelector {
             let is_available = is_reachable(step.members, node) && !self.excluded_until.contains_key(node);
             (is_available || current.contains(node)) && !lagging.contains(node) && !is_leaving(node)
         };
-        let admitted = step.draft.nodes.iter_rows().filter(|(node, record)| !record.is_removed && is_candidate(node));
-        let leader = step.draft.header.leader;
+        let admitted =
+            step.next_state.nodes.iter_rows().filter(|(node, record)| !record.is_removed && is_candidate(node));
+        let leader = step.next_state.header.leader;
         let rate_node = |node: NodeId| match step.members.get(&node) {
             _ if keeps_leader && leader == Some(node) => Suitability::Wired,
             Some(member) if member.link.uplink.is_some() || !current.contains(&node) => rate_member(member),
@@ -82,10 +83,11 @@ impl VoterSelector {
         candidates.sort_by_key(|(_, node)| leader != Some(*node));
         // A recovery may have given the only vote to a node without which the serving one could not restart. A spare
         // keeps it, since it needs the vote to take over.
-        let is_recovered_pair = step.draft.version.generation > 0 && candidates.len() == 2 && !keeps_leader;
-        let preferred = find_sole_stage_node(&step.draft).filter(|node| is_recovered_pair && !has_spare(step, *node));
+        let is_recovered_pair = step.next_state.version.generation > 0 && candidates.len() == 2 && !keeps_leader;
+        let preferred =
+            find_sole_stage_node(&step.next_state).filter(|node| is_recovered_pair && !has_spare(step, *node));
         candidates.sort_by_key(|(_, node)| preferred != Some(*node));
-        let node_count = step.draft.nodes.iter_rows().len();
+        let node_count = step.next_state.nodes.iter_rows().len();
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
         let is_incumbent = |node: &NodeId| current.contains(node) && (!is_redraw || leader == Some(*node));
@@ -120,8 +122,8 @@ impl VoterSelector {
         // The voters that remain during an upgrade have a quorum, and each learner replaces one that is not part of it.
         let is_ready = if is_upgrading { &learners } else { &chosen }.iter().all(is_fresh);
         if now >= *self.difference_time.get_or_insert(now) + delay && is_ready {
-            tracing::info!("changing the voters to {}", step.draft.join_node_names(&chosen));
-            (step.draft.header.voters.current, step.draft.header.voters.outgoing) = (chosen, current);
+            tracing::info!("changing the voters to {}", step.next_state.join_node_names(&chosen));
+            (step.next_state.header.voters.current, step.next_state.header.voters.outgoing) = (chosen, current);
             self.difference_time = None;
             if is_redraw && !is_upgrading {
                 self.drawn_node_count = Some(node_count);
@@ -152,7 +154,7 @@ fn has_spare(step: &Step, stage_node: NodeId) -> bool {
     let is_held = |chain: &Chain| {
         others().any(|(_, member)| !is_over_budget(&chain.stages, stage_node, member.facts.budget_bytes))
     };
-    step.draft.get_default_placement().list_chains().any(|(_, chain, _)| is_held(chain))
+    step.next_state.get_default_placement().list_chains().any(|(_, chain, _)| is_held(chain))
 }
 
 fn rate_member(member: &Member) -> Suitability {

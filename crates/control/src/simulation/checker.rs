@@ -22,7 +22,7 @@ pub struct Checker {
     plans: BTreeMap<u64, ContentHash>,
     /// The chains that each plan listed when it was committed.
     plan_chains: BTreeMap<u64, BTreeMap<ChainId, Chain>>,
-    checked_listings: BTreeSet<ContentHash>,
+    checked_standby_sets: BTreeSet<ContentHash>,
     known_chains: BTreeSet<ChainId>,
     loaded_stages: BTreeSet<(ChainId, NodeId)>,
     /// The highest committed state on any node.
@@ -60,12 +60,12 @@ impl Checker {
     }
 
     /// Requires that no plan's list changes, and that it has each chain that routers and stages would use for it.
-    fn check_listings(&mut self, placement: &Placement) -> Result<(), String> {
-        let listings = Vec::from_iter(placement.iter_listings());
+    fn check_standby_sets(&mut self, placement: &Placement) -> Result<(), String> {
+        let standby_sets = Vec::from_iter(placement.iter_standby_sets());
         for (epoch, plan) in
             placement.plans.iter_rows().filter(|(epoch, _)| *epoch >= placement.get_summary().complete_epoch)
         {
-            let listed = plan.select_chains(&listings);
+            let listed = plan.select_chains(&standby_sets);
             listed.values().try_for_each(check_layers)?;
             if *self.plan_chains.entry(epoch).or_insert_with(|| listed.clone()) != listed {
                 return Err(format!("the chains of plan {epoch} have changed since its commit"));
@@ -97,8 +97,8 @@ impl Checker {
         if placement.get_summary().problem.contains(INVALID_PROPOSAL_TEXT) {
             return Err(placement.get_summary().problem.clone());
         }
-        if self.checked_listings.insert(ContentHash::hash_value(&(&placement.listings, &placement.chains))) {
-            self.check_listings(placement)?;
+        if self.checked_standby_sets.insert(ContentHash::hash_value(&(&placement.standby_sets, &placement.chains))) {
+            self.check_standby_sets(placement)?;
         }
         let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
         for (id, chain, status) in placement.list_chains() {

@@ -107,7 +107,7 @@ pub struct Machine {
     /// The current process has received SIGTERM.
     pub is_terminating: bool,
     pub cpu_share_percent: Option<u8>,
-    /// Of the planned speed, while the machine computes an answer. With zero it reports no sample.
+    /// Of the planned speed, while the machine computes a stream. With zero it reports no sample.
     pub speed_percent: u16,
     pub link: LinkEstimate,
     /// Every control state that was synced, oldest first.

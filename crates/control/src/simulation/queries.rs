@@ -47,13 +47,13 @@ impl World {
         self.checker.newest.header.epoch
     }
 
-    /// Whether a plan has replaced a chain of the first one, as opposed to listing more standbys.
+    /// Whether a plan has replaced a chain of the first one, as opposed to standby set more standbys.
     pub fn has_new_chain(&self) -> bool {
         self.checker.newest.get_default_placement().statuses.iter_rows().any(|(_, status)| status.epoch > 1)
     }
 
     /// Whether no stream has failed, and each is on a linked chain.
-    pub fn is_answer_running(&self) -> bool {
+    pub fn is_stream_running(&self) -> bool {
         let running = &self.streams.running;
         self.streams.failure_count == 0
             && !running.is_empty()

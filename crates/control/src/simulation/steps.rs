@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, time::Duration};
 /// Five machines of which any three hold the model.
 pub const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
 
-/// The plan after `start_unprotected_answer`, which lists the standbys on its spares.
+/// The plan after `start_unprotected_stream`, which lists the standbys on its spares.
 pub const UNPROTECTED_EPOCH: u64 = 2;
 
 /// Machine 0 has no memory, and any three of the others hold the model.
@@ -63,16 +63,16 @@ impl World {
         world
     }
 
-    /// Starts an answer whose plan lists no standby with a spare, since the spares become available only afterwards.
+    /// Starts a stream whose plan lists no standby with a spare, since the spares become available only afterwards.
     /// The first machines of `fleet` that hold the model form the chain, and all machines have its files.
-    pub fn start_unprotected_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> Self {
+    pub fn start_unprotected_stream(seed: u64, fleet: &[(u32, LinkEstimate)]) -> Self {
         let mut world = World::new(seed, fleet, None);
         let holds_model = |count: &usize| fleet[..*count].iter().map(|machine| machine.0).sum::<u32>() >= LAYER_COUNT;
         let spares = (1..=fleet.len()).find(holds_model).expect("the fleet holds the model")..fleet.len();
         spares.clone().for_each(|index| world.set_availability(index, Availability::Paused));
         world.wait_until(10, World::has_recovered);
         world.run_seconds(15);
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.run_seconds(1);
         (0..fleet.len()).for_each(|index| world.install_model_files(index));
         spares.for_each(|index| world.set_availability(index, Availability::Available));

@@ -1,4 +1,4 @@
-//! A model of running answers: the oldest stream of each chain, and a router that sees every commit at once.
+//! A model of running streams: the oldest stream of each chain, and a router that sees every commit at once.
 
 use super::{machine::get_machine_index, world::World};
 use crate::{ChainView, chain_status::ChainState};
@@ -18,7 +18,7 @@ pub struct Stream {
 
 #[derive(Default)]
 pub struct Streams {
-    /// The value of `World::answer_start_time` for which `running` started.
+    /// The value of `World::stream_start_time` for which `running` started.
     start_time: Option<Duration>,
     pub running: Vec<Stream>,
     /// The streams of added models.
@@ -69,11 +69,11 @@ impl World {
         Some(Stream { deployment_id: deployment.id, chain_id, key, epoch, is_early: false, destination: None })
     }
 
-    /// Follows `answer_start_time`, and moves or fails the streams whose chain is replaced.
+    /// Follows `stream_start_time`, and moves or fails the streams whose chain is replaced.
     pub fn advance_streams(&mut self) {
         let state = self.checker.newest.clone();
-        if std::mem::replace(&mut self.streams.start_time, self.answer_start_time) != self.answer_start_time {
-            let chains = state.get_default_placement().chains.iter_rows().filter(|_| self.answer_start_time.is_some());
+        if std::mem::replace(&mut self.streams.start_time, self.stream_start_time) != self.stream_start_time {
+            let chains = state.get_default_placement().chains.iter_rows().filter(|_| self.stream_start_time.is_some());
             self.streams.running = chains.filter_map(|(chain_id, _)| self.build_stream(chain_id)).collect();
         }
         self.streams.is_router_absent =

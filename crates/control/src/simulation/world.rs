@@ -68,8 +68,8 @@ pub struct World {
     pub planning_time: Duration,
     /// How long the requests of a draining chain continue.
     pub request_time: Duration,
-    /// When the oldest answer of every serving chain started; `None` while none runs.
-    pub answer_start_time: Option<Duration>,
+    /// When the oldest stream of every serving chain started; `None` while none runs.
+    pub stream_start_time: Option<Duration>,
     pub streams: Streams,
     /// Open requests, which the serving chains share equally. Those beyond a chain's slots queue.
     pub request_count: u32,
@@ -102,7 +102,7 @@ impl World {
             load_time: LOAD_TIME,
             planning_time: Duration::ZERO,
             request_time: Duration::from_secs(1),
-            answer_start_time: None,
+            stream_start_time: None,
             streams: Streams::default(),
             request_count: 0,
             unix_seconds: 0,

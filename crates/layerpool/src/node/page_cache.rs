@@ -291,7 +291,7 @@ fn list_earlier_holders(
         own_stages.any(|own| chain.stages.iter().any(|stage| stage.node == own.node))
     };
     let predecessors = view
-        .listings
+        .standby_sets
         .iter()
         .filter(|listing| has_replicas && own_chains.iter().any(|own| own.predecessor == Some(listing.chain_id)));
     let recorded = view.plans.iter().rev().flat_map(|plan| &plan.chains);

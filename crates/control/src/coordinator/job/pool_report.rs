@@ -64,10 +64,10 @@ impl PlanJob {
                 )
             })
             .collect();
-        let listings = Vec::from_iter(
+        let standby_sets = Vec::from_iter(
             self.preconditions.chains.keys().zip(chains.iter().map(|current| (current.phase, current.standbys.len()))),
         );
-        let mut backup_key = ContentHash::hash_value(&(listings, declarations));
+        let mut backup_key = ContentHash::hash_value(&(standby_sets, declarations));
         // A node that has lost its model file needs disk space for its copies.
         let lacks_weights = |storage: &StorageFacts| {
             storage.source_problem.is_some() && !storage.source_models.contains(&workload.model)

@@ -17,8 +17,8 @@ const ADDED_INDEX: u8 = 6;
 const STREAM_SECONDS: u64 = 100;
 
 /// Machine 0 has the files and no memory, and machine 1 serves the default model. The others become available afterwards,
-/// and the added model starts an answer. `layer_counts` has the capacity of each machine from 1 on.
-fn start_added_answer(layer_counts: &[u32]) -> World {
+/// and the added model starts a stream. `layer_counts` has the capacity of each machine from 1 on.
+fn start_added_stream(layer_counts: &[u32]) -> World {
     let fleet = Vec::from_iter([0].iter().chain(layer_counts).map(|&count| (count.min(12), WIRED_LINK)));
     let mut world = World::new(1, &fleet, None);
     world.machines[1].budget_bytes = compute_budget_bytes(12) / 12 * u64::from(layer_counts[0]) + 12;
@@ -55,8 +55,8 @@ fn list_added_machines(world: &World) -> Vec<usize> {
     stages.map(|stage| get_machine_index(stage.node)).collect()
 }
 
-/// Requires that the default model serves until the added model's answer has completed, and its chain has ended.
-fn assert_answer_completes(world: &mut World) {
+/// Requires that the default model serves until the added model's stream has completed, and its chain has ended.
+fn assert_stream_completes(world: &mut World) {
     let id = world.streams.added[0].chain_id;
     world.assert_throughout(STREAM_SECONDS - 5, |world| world.streams.failure_count == 0 && world.is_fully_serving());
     world.wait_until(30, |world| world.iter_added_chains().all(|(other_id, ..)| other_id != id));
@@ -67,7 +67,7 @@ fn assert_answer_completes(world: &mut World) {
 #[test]
 fn stream_continues_on_a_standby_after_the_loss_of_each_stage() {
     for (fault, stage_index) in FAULTS.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
-        let mut world = start_added_answer(&[12, 2, 2, 2]);
+        let mut world = start_added_stream(&[12, 2, 2, 2]);
         let (default_ids, target) = (world.list_chain_ids(), list_added_machines(&world)[stage_index]);
         world.start_fault(fault, target);
         world.wait_until(10, |world| world.streams.move_count == 1 && has_running_stream(world));
@@ -77,7 +77,7 @@ fn stream_continues_on_a_standby_after_the_loss_of_each_stage() {
 
 /// The spare joins after the stream has started, so the stream's plan lists no standby.
 fn start_unprotected_stream() -> World {
-    let mut world = start_added_answer(&[12, 2, 2, 0]);
+    let mut world = start_added_stream(&[12, 2, 2, 0]);
     world.machines[4].budget_bytes = compute_budget_bytes(2);
     world.publish_facts(4);
     world.run_seconds(5);
@@ -85,7 +85,7 @@ fn start_unprotected_stream() -> World {
 }
 
 #[test]
-fn answer_outlasts_a_short_outage_of_each_stage() {
+fn stream_outlasts_a_short_outage_of_each_stage() {
     for (fault, stage_index) in FAULTS.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
         let mut world = start_unprotected_stream();
         let (id, target) = (find_serving_chain(&world), list_added_machines(&world)[stage_index]);
@@ -111,7 +111,7 @@ fn lasting_outage_moves_the_model_and_excludes_no_healthy_machine() {
 
 #[test]
 fn model_does_not_move_to_a_machine_that_keeps_failing() {
-    let mut world = start_added_answer(&[16, 4]);
+    let mut world = start_added_stream(&[16, 4]);
     world.kill_processes([2]);
     world.wait_until(50, |world| list_added_machines(world) == [1]);
     for _ in 0..4 {
@@ -125,29 +125,29 @@ fn model_does_not_move_to_a_machine_that_keeps_failing() {
 }
 
 #[test]
-fn planned_change_waits_for_the_answer_and_keeps_the_default_model_serving() {
+fn planned_change_waits_for_the_stream_and_keeps_the_default_model_serving() {
     let changes: [fn(&mut World); 2] = [
         |world| world.set_availability(1, Availability::Draining),
         // The new chain needs the old one's machine too.
         |world| world.select_workload(0, Workload { context_tokens: 4096, ..build_other_workload() }),
     ];
     for start_change in changes {
-        let mut world = start_added_answer(&[12, 12]);
+        let mut world = start_added_stream(&[12, 12]);
         start_change(&mut world);
         world.wait_until(10, |world| {
             world.iter_added_chains().any(|(_, _, status)| status.get_phase() == ChainPhase::Draining)
         });
         world.run_seconds(1);
         world.request_time = Duration::ZERO;
-        assert_answer_completes(&mut world);
+        assert_stream_completes(&mut world);
         world.wait_until(30, |world| world.has_all_slots() && world.list_stage_machines().contains(&2));
     }
 }
 
 #[test]
-fn repair_of_the_default_model_does_not_wait_for_the_answer() {
+fn repair_of_the_default_model_does_not_wait_for_the_stream() {
     for is_draining in [false, true] {
-        let mut world = start_added_answer(&[12, 12]);
+        let mut world = start_added_stream(&[12, 12]);
         if is_draining {
             world.set_availability(1, Availability::Draining);
             world.run_seconds(10);
@@ -158,7 +158,7 @@ fn repair_of_the_default_model_does_not_wait_for_the_answer() {
 }
 
 #[test]
-fn answer_outlasts_each_command_that_ends_its_chain() {
+fn stream_outlasts_each_command_that_ends_its_chain() {
     let commands: [fn(&mut World); 4] = [
         |world| set_added_model(world, None),
         |world| set_added_model(world, Some(build_workload(ADDED_INDEX + 1))),
@@ -169,7 +169,7 @@ fn answer_outlasts_each_command_that_ends_its_chain() {
         },
     ];
     for (run_command, has_successor) in commands.into_iter().zip([false, true, true, false]) {
-        let mut world = start_added_answer(&[16]);
+        let mut world = start_added_stream(&[16]);
         run_command(&mut world);
         world.run_seconds(2);
         let chains = world.iter_added_chains();
@@ -177,7 +177,7 @@ fn answer_outlasts_each_command_that_ends_its_chain() {
             chains.filter(|(_, _, status)| status.get_phase() != ChainPhase::Draining).count(),
             usize::from(has_successor)
         );
-        assert_answer_completes(&mut world);
+        assert_stream_completes(&mut world);
         world.run_seconds(5);
         assert_eq!(find_serving_chain(&world).is_some(), has_successor);
     }
@@ -185,7 +185,7 @@ fn answer_outlasts_each_command_that_ends_its_chain() {
 
 #[test]
 fn chain_stays_beside_a_change_that_shares_its_weights_and_beside_a_draft_model() {
-    let mut world = start_added_answer(&[19]);
+    let mut world = start_added_stream(&[19]);
     let id = find_serving_chain(&world);
     world.request_time = Duration::from_secs(5);
     world.select_workload(0, Workload { session_count: 5, ..build_workload(0) });
@@ -193,7 +193,7 @@ fn chain_stays_beside_a_change_that_shares_its_weights_and_beside_a_draft_model(
     assert!(world.has_all_slots());
 
     for (larger_index, layer_counts) in [(2, [12, 5, 3]), (3, [12, 3, 5])] {
-        let mut world = start_added_answer(&layer_counts);
+        let mut world = start_added_stream(&layer_counts);
         world.request_time = Duration::ZERO;
         set_added_model(&mut world, None);
         world.run_seconds(2);
@@ -210,7 +210,7 @@ fn chain_stays_beside_a_change_that_shares_its_weights_and_beside_a_draft_model(
 #[test]
 fn transfer_that_stalls_or_loses_its_source_is_aborted_and_excludes_no_machine_for_the_default_model() {
     for is_source_lost in [false, true] {
-        let mut world = start_added_answer(&[12, 12]);
+        let mut world = start_added_stream(&[12, 12]);
         world.request_time = Duration::ZERO;
         world.ticks_per_shard = u32::MAX;
         let workload = build_workload(ADDED_INDEX + 1);
@@ -274,7 +274,7 @@ fn default_model_and_added_model_never_get_one_name() {
 fn stream_outlasts_a_lack_of_disk_space_for_its_shards() {
     for has_model_change in [false, true] {
         // Both models run on machine 1.
-        let mut world = start_added_answer(&[30]);
+        let mut world = start_added_stream(&[30]);
         let chain_id = find_serving_chain(&world);
         let [default_bytes, added_bytes] = [0, ADDED_INDEX].map(|index| {
             let profile = build_workload(index).profile;
@@ -299,7 +299,7 @@ fn stream_outlasts_a_lack_of_disk_space_for_its_shards() {
 fn model_returns_after_a_pause_whose_report_precedes_its_gossip() {
     // After a short pause, gossip may only show the resume.
     for is_pause_published in [true, false] {
-        let mut world = start_added_answer(&[12, 4]);
+        let mut world = start_added_stream(&[12, 4]);
         world.machines[2].availability = Availability::Paused;
         world.wait_until(2, |world| list_added_machines(world).is_empty());
         if is_pause_published {
@@ -318,9 +318,9 @@ fn model_returns_after_a_pause_whose_report_precedes_its_gossip() {
 
 /// Starts a change of context on machine 1, whose chain then drains for `drain_seconds`.
 fn start_default_drain(drain_seconds: u64) -> World {
-    let mut world = start_added_answer(&[12, 12]);
+    let mut world = start_added_stream(&[12, 12]);
     world.set_cpu_share(2, Some(1));
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(drain_seconds), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(drain_seconds), Some(world.now));
     world.run_seconds(2);
     world.select_workload(0, build_shorter_workload(1));
     world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
@@ -331,20 +331,20 @@ fn start_default_drain(drain_seconds: u64) -> World {
 }
 
 #[test]
-fn draining_default_chain_serves_again_while_a_second_command_waits_for_the_answer() {
+fn draining_default_chain_serves_again_while_a_second_command_waits_for_the_stream() {
     let mut world = start_default_drain(40);
     world.set_availability(1, Availability::Draining);
     world.wait_until(10, |world| world.list_phase_machines(ChainPhase::Pending) == [2]);
     world.wait_until(2, World::is_fully_serving);
     assert_eq!(world.streams.failure_count, 0);
-    world.answer_start_time = None;
-    assert_answer_completes(&mut world);
+    world.stream_start_time = None;
+    assert_stream_completes(&mut world);
     world.wait_until(30, |world| world.has_all_slots() && world.list_stage_machines() == [2]);
 }
 
 #[test]
 #[should_panic(expected = "known bug second-command-ends-added-stream")]
-fn answer_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
+fn stream_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
     let mut world = start_default_drain(5);
     world.load_time = Duration::from_secs(30);
     world.wait_until(10, |world| !world.has_phase(ChainPhase::Draining));
@@ -354,11 +354,11 @@ fn answer_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
     assert!(!world.streams.added.is_empty(), "known bug second-command-ends-added-stream");
 }
 
-/// Returns once `workload` serves on machine 3, while an answer finishes on machine 1. Its standby needs the memory that
+/// Returns once `workload` serves on machine 3, while a stream finishes on machine 1. Its standby needs the memory that
 /// the added model has on machine 2.
 fn replace_default_chain(workload: Workload) -> World {
-    let mut world = start_added_answer(&[12, 12, 0]);
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    let mut world = start_added_stream(&[12, 12, 0]);
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
     world.run_seconds(2);
     world.machines[3].budget_bytes = compute_budget_bytes(12);
     world.install_model_files(3);
@@ -371,22 +371,22 @@ fn replace_default_chain(workload: Workload) -> World {
 }
 
 #[test]
-fn drain_moves_no_working_answer_to_a_standby_that_needs_the_memory_of_an_added_model() {
+fn drain_moves_no_working_stream_to_a_standby_that_needs_the_memory_of_an_added_model() {
     let mut world = replace_default_chain(build_other_workload());
     world.set_availability(1, Availability::Draining);
-    world.assert_throughout(200, World::is_answer_running);
+    world.assert_throughout(200, World::is_stream_running);
 }
 
 #[test]
-fn drain_moves_answers_to_a_standby_once_the_added_model_has_finished_its_own() {
+fn drain_moves_streams_to_a_standby_once_the_added_model_has_finished_its_own() {
     for added_seconds in [0, 100] {
         let mut world = replace_default_chain(build_other_workload());
         world.request_time = Duration::from_secs(added_seconds);
         world.set_availability(1, Availability::Draining);
-        world.assert_throughout(55 + added_seconds, World::is_answer_running);
+        world.assert_throughout(55 + added_seconds, World::is_stream_running);
         world.wait_until(10, |world| !world.list_stage_machines().contains(&1));
         world.request_time = Duration::from_secs(600);
-        world.wait_until(5, |world| world.streams.move_count == 1 && world.is_answer_running());
+        world.wait_until(5, |world| world.streams.move_count == 1 && world.is_stream_running());
     }
 }
 
@@ -407,7 +407,7 @@ fn standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model() {
 
 #[test]
 fn stalled_transfers_try_each_machine_before_any_again() {
-    let mut world = start_added_answer(&[12, 4, 4, 4]);
+    let mut world = start_added_stream(&[12, 4, 4, 4]);
     // The default model then gains nothing from these machines.
     (2..5).for_each(|index| world.set_cpu_share(index, Some(1)));
     (world.request_time, world.ticks_per_shard) = (Duration::ZERO, u32::MAX);
@@ -425,7 +425,7 @@ fn stalled_transfers_try_each_machine_before_any_again() {
 #[test]
 fn draft_model_never_keeps_the_memory_of_an_added_model() {
     // Machine 2 holds either of the two, and no other machine has room for one.
-    let mut world = start_added_answer(&[12, 3]);
+    let mut world = start_added_stream(&[12, 3]);
     let (id, Workload { model: hash, profile, .. }) = (find_serving_chain(&world), build_workload(5));
     let has_drafter = |world: &World| world.checker.newest.drafters.iter_rows().any(|(_, each)| each.page_count > 0);
     world.select_draft(DraftModel { hash, profile });
@@ -442,13 +442,13 @@ fn draft_model_never_keeps_the_memory_of_an_added_model() {
 fn takeover_preempts_no_added_model_if_another_standby_has_all_slots() {
     for (fault, has_default_stream) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
         // The added model takes the fastest spare, which the default model's first standby names too.
-        let mut world = start_added_answer(&[12, 12, 0, 0]);
+        let mut world = start_added_stream(&[12, 12, 0, 0]);
         for index in [3, 4] {
             world.machines[index].budget_bytes = compute_budget_bytes(6);
             world.set_cpu_share(index, Some(10));
         }
         world.run_seconds(15);
-        world.answer_start_time = has_default_stream.then_some(world.now);
+        world.stream_start_time = has_default_stream.then_some(world.now);
         world.run_seconds(1);
         let id = find_serving_chain(&world);
         assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![1], vec![2]));
@@ -462,17 +462,17 @@ fn takeover_preempts_no_added_model_if_another_standby_has_all_slots() {
 fn stream_continues_on_its_standby_when_a_takeover_preempts_its_chain() {
     for fault in FAULTS {
         // The default model needs machine 2, and machine 3 holds the added model.
-        let mut world = start_added_answer(&[12, 12, 0]);
+        let mut world = start_added_stream(&[12, 12, 0]);
         world.machines[3].budget_bytes = compute_budget_bytes(3);
         world.publish_facts(3);
         world.run_seconds(10);
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.start_added_streams();
         world.run_seconds(1);
         assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![1], vec![2]));
         world.start_fault(fault, 1);
         world.wait_until(15, |world| {
-            world.streams.move_count == 2 && world.is_answer_running() && has_running_stream(world)
+            world.streams.move_count == 2 && world.is_stream_running() && has_running_stream(world)
         });
         assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![2], vec![3]));
     }

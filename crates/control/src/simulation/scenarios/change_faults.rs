@@ -1,4 +1,4 @@
-//! A fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
+//! A fault at a random moment of a random change of plan, with tight memory, slow transfers and a long stream.
 
 use crate::Workload;
 use crate::simulation::{
@@ -69,7 +69,7 @@ impl Scenario {
         let fault = FAULTS[seed as usize / CHANGES.len() % 4];
         let (mut world, changed_index) = prepare_cluster(seed, change, min_host_count, random);
         let mut candidates = world.list_stage_machines();
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
         world.ticks_per_shard = *[1, 50, 1000].choose(random).unwrap();
         world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
         world.run_seconds(12);
@@ -99,8 +99,8 @@ impl Scenario {
 
     fn complete_change(&mut self) -> Result<(), String> {
         let world = &mut self.world;
-        (world.ticks_per_shard, world.request_time, world.answer_start_time) = (1, Duration::from_secs(1), None);
-        // Covers the answer, and the penalty of a node that restores slots.
+        (world.ticks_per_shard, world.request_time, world.stream_start_time) = (1, Duration::from_secs(1), None);
+        // Covers the stream, and the penalty of a node that restores slots.
         self.require_condition("completion", 900, World::has_all_slots)
     }
 }
@@ -112,34 +112,34 @@ fn run_short_fault(seed: u64) -> Result<(), String> {
     let loss_time = world.run_until(*duration, is_lost)?;
     world.end_fault(*target);
     let end_time = world.now + Duration::from_secs(30);
-    let resume_time = world.run_until(Duration::from_secs(30), World::is_answer_running)?;
+    let resume_time = world.run_until(Duration::from_secs(30), World::is_stream_running)?;
     let loss_time = loss_time.or(world.run_until(end_time - world.now, is_lost)?);
     // The change itself may be moving the resumed answer by now, which takes one load.
     let mut statuses = world.checker.newest.get_default_placement().statuses.iter_rows().map(|(_, status)| status);
     let is_moving = statuses.all(|status| status.find_waiting_epoch().is_some() && !status.is_pending_repair());
     drop(statuses);
     if is_moving {
-        world.run_until(world.load_time + Duration::from_secs(1), World::is_answer_running)?;
+        world.run_until(world.load_time + Duration::from_secs(1), World::is_stream_running)?;
     }
-    if loss_time.is_some() || resume_time.is_none() || !world.is_answer_running() {
-        return Err(format!("the answer failed after {duration:?} of {description}"));
+    if loss_time.is_some() || resume_time.is_none() || !world.is_stream_running() {
+        return Err(format!("the stream failed after {duration:?} of {description}"));
     }
     scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
     scenario.complete_change()
 }
 
 #[test]
-fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
+fn long_stream_and_service_outlast_a_short_fault_during_any_change() {
     assert_seeds_pass(60, run_short_fault);
 }
 
 #[test]
-fn answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
+fn stream_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
     run_short_fault(730_199).unwrap();
 }
 
 #[test]
-fn answer_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_successor() {
+fn stream_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_successor() {
     run_short_fault(900_197).unwrap();
 }
 
@@ -148,24 +148,24 @@ fn one_of_two_draining_chains_that_share_machines_is_reactivated() {
     run_short_fault(1_000_375).unwrap();
 }
 
-/// Shows why `run_short_fault` cannot require a running answer at a fixed instant.
+/// Shows why `run_short_fault` cannot require a running stream at a fixed instant.
 #[test]
-fn drain_without_any_fault_suspends_its_answer_for_one_load_whenever_the_transfer_ends() {
+fn drain_without_any_fault_suspends_its_stream_for_one_load_whenever_the_transfer_ends() {
     for transfer_seconds in [5, 26] {
         let mut world = World::start_serving(1, &[(4, WIRED_LINK); 4], false);
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
         (world.ticks_per_shard, world.load_time) = (u32::MAX, Duration::from_secs(8));
         world.start_change(Change::Drain, world.find_target());
         world.run_seconds(1);
-        world.assert_throughout(transfer_seconds, World::is_answer_running);
+        world.assert_throughout(transfer_seconds, World::is_stream_running);
         world.ticks_per_shard = 1;
-        world.wait_until(2, |world| !world.is_answer_running());
-        assert_eq!(world.wait_until(10, World::is_answer_running).as_secs(), 8);
+        world.wait_until(2, |world| !world.is_stream_running());
+        assert_eq!(world.wait_until(10, World::is_stream_running).as_secs(), 8);
     }
 }
 
 #[test]
-fn answer_resumes_after_a_fault_and_again_after_the_handover_of_a_drain() {
+fn stream_resumes_after_a_fault_and_again_after_the_handover_of_a_drain() {
     run_short_fault(1422).unwrap();
 }
 

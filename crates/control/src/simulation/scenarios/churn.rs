@@ -5,13 +5,13 @@ use crate::simulation::{World, machine::get_machine_index};
 use layerpool_types::{Availability, ChainPhase};
 use std::time::Duration;
 
-/// Four chains of three machines with running answers, and `spare_count` spares.
+/// Four chains of three machines with running streams, and `spare_count` spares.
 fn start_replicas(seed: u64, spare_count: usize) -> World {
     let mut world = start_expanded(seed, 12 + spare_count, 4);
     world.select_workload(0, build_long_workload(4));
     world.request_time = Duration::from_secs(1);
     world.run_seconds(15);
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.run_seconds(1);
     world
 }
@@ -38,7 +38,7 @@ fn slow_machine_is_replaced_while_other_chains_keep_failing() {
     let start_time = world.now;
     while world.list_stage_machines().contains(&slow_index) {
         assert!(world.now < start_time + Duration::from_secs(400), "{}", world.describe_plans());
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.run_seconds(1);
         fail_other_chain(&mut world, slow_index);
     }

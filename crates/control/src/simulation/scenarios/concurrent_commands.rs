@@ -1,6 +1,6 @@
-//! An owner's command beside a `model set` or a fault, under a running answer.
+//! An owner's command beside a `model set` or a fault, under a running stream.
 
-use super::standbys::{start_answer, start_answer_with_two_spares};
+use super::standbys::{start_stream, start_stream_with_two_spares};
 use crate::{
     Workload,
     simulation::{
@@ -60,7 +60,7 @@ fn run_commands(seed: u64, owner_command: Command, fleets: &[(usize, u32)]) -> R
     fleet[0].0 = 0;
     let mut world = World::start_serving(seed, &fleet, true);
     let index = *world.list_stage_machines().choose(random).unwrap();
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
     let mut draw_duration = |limits_ms: &[u64]| {
         let limit_ms = *limits_ms.choose(random).unwrap();
         Duration::from_millis(random.random_range(0..limit_ms))
@@ -76,7 +76,7 @@ fn run_commands(seed: u64, owner_command: Command, fleets: &[(usize, u32)]) -> R
     commands.rotate_left(seed as usize / 3 % 2);
     world.start_command(commands[0], index);
     world.run_for(delay)?;
-    // The remaining machines do not hold both chains. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
+    // The remaining machines do not hold both chains. `stream_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
     let has_replaced_model = commands == [Command::SetContext, Command::Pause]
         && (host_count as u32 - 1) * layer_count < 2 * LAYER_COUNT
         && world.streams.failure_count == 0
@@ -89,10 +89,10 @@ fn run_commands(seed: u64, owner_command: Command, fleets: &[(usize, u32)]) -> R
         format!("{failure} after {commands:?} on machine {index}, {delay:?} apart\n{}", world.describe_plans())
     };
     let loss_time = world.run_until(Duration::from_secs(45), |world| world.streams.failure_count > 0)?;
-    if (loss_time.is_some() || !world.is_answer_running()) && !has_replaced_model {
-        return Err(describe_failure(&world, "the answer does not run"));
+    if (loss_time.is_some() || !world.is_stream_running()) && !has_replaced_model {
+        return Err(describe_failure(&world, "the stream does not run"));
     }
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(1), None);
     let time = world.run_until(Duration::from_secs(700), World::has_all_slots)?;
     time.map(drop).ok_or_else(|| describe_failure(&world, "the change is incomplete"))
 }
@@ -101,7 +101,7 @@ fn run_commands(seed: u64, owner_command: Command, fleets: &[(usize, u32)]) -> R
 fn run_commands_and_fault(seed: u64) -> Result<(), String> {
     let random = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (host_count, layer_count) = *[(4, 4), (5, 4), (4, 8), (3, 12)].choose(random).unwrap();
-    let mut world = start_answer(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
+    let mut world = start_stream(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
     world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
     world.streams.move_delay = Duration::from_millis(200);
     let model_commands = [Command::SetModel, Command::SetContext, Command::SetSessions];
@@ -132,88 +132,88 @@ fn run_commands_and_fault(seed: u64) -> Result<(), String> {
         run_for(&mut world, Duration::from_millis(random.random_range(0..max_delay_ms)), &mut fault_end)?;
     }
     run_for(&mut world, Duration::from_secs(60), &mut fault_end)?;
-    let time = world.run_until(Duration::from_secs(10), World::is_answer_running)?;
-    time.map(drop).ok_or_else(|| format!("the answer does not run after {description}\n{}", world.describe_plans()))
+    let time = world.run_until(Duration::from_secs(10), World::is_stream_running)?;
+    time.map(drop).ok_or_else(|| format!("the stream does not run after {description}\n{}", world.describe_plans()))
 }
 
 #[test]
-fn answer_outlasts_a_short_fault_among_three_commands() {
+fn stream_outlasts_a_short_fault_among_three_commands() {
     assert_seeds_pass(100, run_commands_and_fault);
 }
 
 #[test]
-fn answer_outlasts_a_drain_beside_a_model_command() {
+fn stream_outlasts_a_drain_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain, &SMALL_FLEETS));
 }
 
 #[test]
-fn answer_outlasts_a_lower_budget_beside_a_model_command() {
+fn stream_outlasts_a_lower_budget_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Memory, &SMALL_FLEETS));
 }
 
 #[test]
-fn answer_outlasts_a_pause_beside_a_model_command() {
+fn stream_outlasts_a_pause_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause, &SMALL_FLEETS));
 }
 
 #[test]
-fn answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains() {
+fn stream_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause, &LARGE_FLEETS));
 }
 
-/// The new model's chain spreads over the standby's machines, and has long answers too.
+/// The new model's chain spreads over the standby's machines, and has long streams too.
 #[test]
 #[should_panic(expected = "known bug replaced-model-has-no-standby")]
-fn answer_of_a_replaced_model_outlasts_a_pause_beside_long_answers_of_the_new_one() {
+fn stream_of_a_replaced_model_outlasts_a_pause_beside_long_streams_of_the_new_one() {
     // These seeds run `SetModel` first.
     let result = (3..600).step_by(6).try_for_each(|seed| run_commands(seed, Command::Pause, &[(6, 6)]));
     let failure = result.err().unwrap_or_default();
-    assert!(!failure.starts_with("the answer does not run"), "known bug replaced-model-has-no-standby: {failure}");
+    assert!(!failure.starts_with("the stream does not run"), "known bug replaced-model-has-no-standby: {failure}");
     assert_eq!(failure, "");
 }
 
-/// Returns once the model of `command` serves beside the chain of a running answer, with the machines of that chain.
-fn replace_model_of_answer(seed: u64, command: Command, fleet: &[(u32, LinkEstimate)]) -> Option<(World, Vec<usize>)> {
-    let mut world = start_answer(seed, fleet);
+/// Returns once the model of `command` serves beside the chain of a running stream, with the machines of that chain.
+fn replace_model_of_stream(seed: u64, command: Command, fleet: &[(u32, LinkEstimate)]) -> Option<(World, Vec<usize>)> {
+    let mut world = start_stream(seed, fleet);
     let stages = world.list_stage_machines();
     world.start_command(command, 0);
     let is_replaced =
         |world: &World| world.list_views().all(|view| view.workload.as_deref() != Some(&build_workload(0)));
     world.run_until(Duration::from_secs(60), is_replaced).unwrap()?;
-    assert!(world.is_answer_running());
+    assert!(world.is_stream_running());
     Some((world, stages))
 }
 
 #[test]
-fn answer_of_a_replaced_model_outlasts_a_pause() {
-    let (mut world, stages) = replace_model_of_answer(1, Command::SetModel, &[(12, WIRED_LINK); 4]).unwrap();
+fn stream_of_a_replaced_model_outlasts_a_pause() {
+    let (mut world, stages) = replace_model_of_stream(1, Command::SetModel, &[(12, WIRED_LINK); 4]).unwrap();
     world.start_command(Command::Pause, stages[0]);
     world.run_seconds(45);
-    assert!(world.is_answer_running(), "{}", world.describe_plans());
+    assert!(world.is_stream_running(), "{}", world.describe_plans());
 }
 
 #[test]
 #[should_panic(expected = "known bug replaced-model-has-no-standby")]
-fn answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory() {
+fn stream_of_a_replaced_model_outlasts_a_pause_without_spare_memory() {
     // Any two of the machines hold one model, and not both.
     let fleet = [vec![(0, WIRED_LINK)], vec![(10, WIRED_LINK); 3]].concat();
-    let (mut world, stages) = replace_model_of_answer(1, Command::SetModel, &fleet).unwrap();
+    let (mut world, stages) = replace_model_of_stream(1, Command::SetModel, &fleet).unwrap();
     world.start_command(Command::Pause, stages[0]);
     world.run_seconds(45);
     assert!(world.is_fully_serving());
-    assert!(world.is_answer_running(), "known bug replaced-model-has-no-standby");
+    assert!(world.is_stream_running(), "known bug replaced-model-has-no-standby");
 }
 
 #[test]
-fn answer_of_a_replaced_model_outlasts_the_loss_of_any_stage() {
+fn stream_of_a_replaced_model_outlasts_the_loss_of_any_stage() {
     let scenario_count = AtomicU32::new(0);
     assert_seeds_pass(120, |seed| {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let (host_count, layer_count) = *[(4, 12), (6, 6), (8, 4), (5, 9), (7, 8)].choose(random).unwrap();
         let fleet = [vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat();
         let command = *[Command::SetModel, Command::SetContext].choose(random).unwrap();
-        // Otherwise the new chain waits for the memory of the answer's.
-        let Some((mut world, stages)) = replace_model_of_answer(seed, command, &fleet) else { return Ok(()) };
+        // Otherwise the new chain waits for the memory of the stream's.
+        let Some((mut world, stages)) = replace_model_of_stream(seed, command, &fleet) else { return Ok(()) };
         scenario_count.fetch_add(1, Ordering::Relaxed);
         world.streams.move_delay = Duration::from_millis(random.random_range(0..2000));
         world.run_seconds(random.random_range(0..20));
@@ -227,16 +227,16 @@ fn answer_of_a_replaced_model_outlasts_the_loss_of_any_stage() {
         world.request_time = Duration::from_secs(1);
         world.run_until(Duration::from_secs(80), |world| !world.list_chain_ids().contains(&chain_id))?;
         world.request_time = request_time;
-        let has_moved = |world: &World| world.streams.move_count > 0 && world.is_answer_running();
+        let has_moved = |world: &World| world.streams.move_count > 0 && world.is_stream_running();
         if world.run_until(Duration::from_secs(20), has_moved)?.is_none() {
             return Err(format!(
                 "{fault:?} of {target} among {host_count} x {layer_count}\n{}",
                 world.describe_plans()
             ));
         }
-        world.assert_throughout(90, World::is_answer_running);
+        world.assert_throughout(90, World::is_stream_running);
         assert!(world.is_fully_serving(), "{}", world.describe_plans());
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(1), None);
         world.run_seconds(5);
         assert!(world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0)));
         Ok(())
@@ -245,12 +245,12 @@ fn answer_of_a_replaced_model_outlasts_the_loss_of_any_stage() {
 }
 
 #[test]
-fn answer_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context() {
+fn stream_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context() {
     assert_seeds_pass(40, |seed| {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let (host_count, layer_count) = *[(4, 4), (5, 4), (3, 6), (6, 6), (3, 12)].choose(random).unwrap();
         let mut world =
-            start_answer(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
+            start_stream(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
         world.load_time = Duration::from_millis(*[300, 4000].choose(random).unwrap());
         world.streams.move_delay = Duration::from_millis(random.random_range(0..2000));
         let first_stage = world.list_stage_machines()[0];
@@ -261,15 +261,15 @@ fn answer_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context() {
         world.run_seconds(random.random_range(1..30));
         world.end_fault(first_stage);
         world.run_seconds(30);
-        world.is_answer_running().then_some(()).ok_or_else(|| world.describe_plans())
+        world.is_stream_running().then_some(()).ok_or_else(|| world.describe_plans())
     });
 }
 
 #[test]
-fn answer_whose_router_is_absent_outlasts_two_commands_however_new_the_router_or_the_leader() {
+fn stream_whose_router_is_absent_outlasts_two_commands_however_new_the_router_or_the_leader() {
     assert_seeds_pass(24, |seed| {
         let fleet = [vec![(0, WIRED_LINK); 7], vec![(12, WIRED_LINK); 3]].concat();
-        let mut world = start_answer(seed, &fleet);
+        let mut world = start_stream(seed, &fleet);
         let router = (1..7).find(|index| !world.list_voter_machines().contains(index)).unwrap();
         (world.load_time, world.request_time) = (Duration::from_millis(300), Duration::from_secs(1));
         world.run_seconds(seed / 2 % 3);
@@ -292,17 +292,17 @@ fn answer_whose_router_is_absent_outlasts_two_commands_however_new_the_router_or
         world.run_seconds(25);
         world.request_time = Duration::from_secs(600);
         world.end_fault(router);
-        world.wait_until(10, World::is_answer_running);
-        world.assert_throughout(30, World::is_answer_running);
+        world.wait_until(10, World::is_stream_running);
+        world.assert_throughout(30, World::is_stream_running);
         Ok(())
     });
 }
 
 #[test]
-fn answer_whose_router_is_absent_outlasts_the_loss_of_the_leader_that_ran_it_and_a_model_command() {
+fn stream_whose_router_is_absent_outlasts_the_loss_of_the_leader_that_ran_it_and_a_model_command() {
     let fleet = [(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK), (0, WIRED_LINK)];
     let start_cluster = |seed| {
-        let mut world = World::start_unprotected_answer(seed, &fleet);
+        let mut world = World::start_unprotected_stream(seed, &fleet);
         world.start_fault(Fault::Freeze, 0);
         world.wait_until(10, |world| world.get_leader_index() != 0);
         world.end_fault(0);
@@ -311,7 +311,7 @@ fn answer_whose_router_is_absent_outlasts_the_loss_of_the_leader_that_ran_it_and
     };
     let mut world = (0..100).find_map(start_cluster).unwrap();
     assert_eq!(world.list_stage_machines(), [1]);
-    (world.answer_start_time, world.streams.router) = (Some(world.now), Some(world.machines[3].id));
+    (world.stream_start_time, world.streams.router) = (Some(world.now), Some(world.machines[3].id));
     world.run_seconds(1);
     world.start_fault(Fault::Freeze, 3);
     world.start_fault(Fault::Kill, 1);
@@ -320,13 +320,13 @@ fn answer_whose_router_is_absent_outlasts_the_loss_of_the_leader_that_ran_it_and
     world.run_seconds(25);
     world.request_time = Duration::from_secs(600);
     world.end_fault(3);
-    world.wait_until(10, World::is_answer_running);
+    world.wait_until(10, World::is_stream_running);
 }
 
 #[test]
-fn answer_whose_router_is_absent_outlasts_a_drain_and_a_model_command() {
+fn stream_whose_router_is_absent_outlasts_a_drain_and_a_model_command() {
     assert_seeds_pass(12, |seed| {
-        let mut world = start_answer(seed, &[build_host_fleet(4), vec![(0, WIRED_LINK)]].concat());
+        let mut world = start_stream(seed, &[build_host_fleet(4), vec![(0, WIRED_LINK)]].concat());
         world.streams.router = Some(world.machines[5].id);
         // Only periodic reports name the routers.
         world.run_seconds(4);
@@ -336,16 +336,16 @@ fn answer_whose_router_is_absent_outlasts_a_drain_and_a_model_command() {
         world.start_command([Command::SetContext, Command::SetModel][seed as usize / 2 % 2], 0);
         world.run_seconds([5, 15, 40][seed as usize / 4 % 3]);
         world.end_fault(5);
-        world.wait_until(10, World::is_answer_running);
-        world.assert_throughout(30, World::is_answer_running);
+        world.wait_until(10, World::is_stream_running);
+        world.assert_throughout(30, World::is_stream_running);
         Ok(())
     });
 }
 
 #[test]
-fn answer_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
+fn stream_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
     assert_seeds_pass(24, |seed| {
-        let mut world = start_answer(seed, &build_host_fleet(5));
+        let mut world = start_stream(seed, &build_host_fleet(5));
         let stages = world.list_stage_machines();
         let (drained, target) = (stages[seed as usize % 3], stages[(seed as usize + 1) % 3]);
         match FAULTS.get(seed as usize / 3 % 5) {
@@ -353,34 +353,34 @@ fn answer_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
             None => world.start_command(Command::Pause, target),
         }
         world.start_command(Command::Drain, drained);
-        world.wait_until(20, |world| world.streams.move_count > 0 && world.is_answer_running());
+        world.wait_until(20, |world| world.streams.move_count > 0 && world.is_stream_running());
         world.assert_throughout(60, |world| world.streams.failure_count == 0);
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(1), None);
         world.wait_until(60, |world| !world.list_stage_machines().contains(&drained));
         Ok(())
     });
 }
 
-/// `withdraw_spare` is given the only spare on which the answer's plan covers the lost stage.
+/// `withdraw_spare` is given the only spare on which the stream's plan covers the lost stage.
 fn lose_stage_after_its_spare(withdraw_spare: fn(&mut World, usize)) {
-    let (mut world, target, spare) = start_answer_with_two_spares();
+    let (mut world, target, spare) = start_stream_with_two_spares();
     withdraw_spare(&mut world, spare);
     world.run_seconds(60);
     world.kill_processes([target]);
     world.run_seconds(90);
     assert!(world.is_fully_serving());
-    assert!(world.is_answer_running(), "known bug streams-fail-beside-two-commands");
+    assert!(world.is_stream_running(), "known bug streams-fail-beside-two-commands");
 }
 
 #[test]
 #[should_panic(expected = "known bug streams-fail-beside-two-commands")]
-fn answer_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare() {
+fn stream_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare() {
     lose_stage_after_its_spare(|world, spare| world.start_command(Command::Drain, spare));
 }
 
 #[test]
 #[should_panic(expected = "known bug streams-fail-beside-two-commands")]
-fn answer_outlasts_the_loss_of_a_stage_after_its_spare_has_lowered_its_budget() {
+fn stream_outlasts_the_loss_of_a_stage_after_its_spare_has_lowered_its_budget() {
     lose_stage_after_its_spare(|world, spare| {
         world.machines[spare].budget_bytes /= 4;
         world.publish_facts(spare);
@@ -388,9 +388,9 @@ fn answer_outlasts_the_loss_of_a_stage_after_its_spare_has_lowered_its_budget() 
 }
 
 #[test]
-fn answer_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget() {
+fn stream_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget() {
     assert_seeds_pass(18, |seed| {
-        let mut world = start_answer(seed, &build_host_fleet([4, 7][seed as usize / 3 % 2]));
+        let mut world = start_stream(seed, &build_host_fleet([4, 7][seed as usize / 3 % 2]));
         let stages = world.list_stage_machines();
         let index = stages[seed as usize % stages.len()];
         world.start_command(Command::Memory, index);
@@ -399,46 +399,46 @@ fn answer_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget() {
         world.run_seconds([0, 2, 5][seed as usize / 6 % 3]);
         world.start_process(index);
         world.run_seconds(20);
-        world.is_answer_running().then_some(()).ok_or_else(|| world.describe_plans())
+        world.is_stream_running().then_some(()).ok_or_else(|| world.describe_plans())
     });
 }
 
 #[test]
-fn answer_outlasts_a_lower_budget_of_the_machine_that_loads_its_next_chain() {
-    let mut world = start_answer(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)]);
+fn stream_outlasts_a_lower_budget_of_the_machine_that_loads_its_next_chain() {
+    let mut world = start_stream(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)]);
     world.load_time = Duration::from_secs(20);
     world.start_command(Command::Drain, world.find_target());
-    world.wait_until(10, |world| !world.is_answer_running());
+    world.wait_until(10, |world| !world.is_stream_running());
     world.run_seconds(5);
     world.start_command(Command::Memory, world.find_target());
-    world.wait_until(25, World::is_answer_running);
-    world.assert_throughout(60, World::is_answer_running);
+    world.wait_until(25, World::is_stream_running);
+    world.assert_throughout(60, World::is_stream_running);
 }
 
 #[test]
-fn answer_leaves_a_standby_that_fails_to_load_while_a_model_command_waits() {
-    let mut world = start_answer(1, &build_host_fleet(4));
+fn stream_leaves_a_standby_that_fails_to_load_while_a_model_command_waits() {
+    let mut world = start_stream(1, &build_host_fleet(4));
     let drained = world.find_target();
     world.load_time = Duration::from_secs(20);
     world.start_command(Command::Drain, drained);
-    world.wait_until(10, |world| !world.is_answer_running());
+    world.wait_until(10, |world| !world.is_stream_running());
     world.start_command(Command::SetContext, 0);
     world.set_availability(drained, Availability::Available);
     world.run_seconds(3);
     world.start_command(Command::Pause, world.find_target());
-    world.wait_until(30, World::is_answer_running);
+    world.wait_until(30, World::is_stream_running);
 }
 
 #[test]
-fn standby_of_an_answer_is_not_given_up_for_a_chain_that_its_plan_does_not_list() {
+fn standby_of_a_stream_is_not_given_up_for_a_chain_that_its_plan_does_not_list() {
     [326, 1003, 1454].into_iter().for_each(|seed| run_commands_and_fault(seed).unwrap());
 }
 
 #[test]
-fn change_that_awaits_an_absent_router_names_it_and_keeps_its_answer() {
+fn change_that_awaits_an_absent_router_names_it_and_keeps_its_stream() {
     for command in [Command::SetContext, Command::Memory] {
         let mut world =
-            start_answer(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (0, WIRED_LINK)]);
+            start_stream(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (0, WIRED_LINK)]);
         world.streams.router = Some(world.machines[4].id);
         world.run_seconds(4);
         world.start_fault(Fault::Freeze, 4);
@@ -449,7 +449,7 @@ fn change_that_awaits_an_absent_router_names_it_and_keeps_its_answer() {
         let view = &world.get_process(0).view;
         assert!(view.is_awaiting_stage && view.explanation.contains("node-4"), "{command:?}: {}", view.explanation);
         world.end_fault(4);
-        world.wait_until(10, World::is_answer_running);
-        world.assert_throughout(30, World::is_answer_running);
+        world.wait_until(10, World::is_stream_running);
+        world.assert_throughout(30, World::is_stream_running);
     }
 }

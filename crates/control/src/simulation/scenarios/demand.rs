@@ -29,10 +29,10 @@ fn start_one_chain(seed: u64, host_count: usize) -> World {
     world
 }
 
-/// Starts an answer on one chain, and then makes requests queue until there are `slot_count` chains.
+/// Starts a stream on one chain, and then makes requests queue until there are `slot_count` chains.
 pub fn start_expanded(seed: u64, host_count: usize, slot_count: u32) -> World {
     let mut world = start_one_chain(seed, host_count);
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(100), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(100), Some(world.now));
     world.request_count = slot_count;
     world.wait_until(40, |world| world.count_serving_slots() == slot_count && world.has_recovered());
     world
@@ -71,11 +71,11 @@ fn short_bursts_add_no_chain_and_a_long_queue_leaves_spares() {
 }
 
 #[test]
-fn answer_from_before_an_added_chain_outlasts_the_loss_of_a_stage() {
+fn stream_from_before_an_added_chain_outlasts_the_loss_of_a_stage() {
     for (seed, fault) in (0..6).zip([Fault::Kill, Fault::Freeze].repeat(3)) {
         let mut world = start_expanded(seed, 6, 2);
         world.start_fault(fault, world.list_stage_machines()[seed as usize / 2]);
-        world.wait_until(20, |world| world.streams.move_count == 1 && world.is_answer_running());
+        world.wait_until(20, |world| world.streams.move_count == 1 && world.is_stream_running());
     }
 }
 
@@ -85,14 +85,14 @@ fn added_chain_without_a_repair_is_released() {
     let first_id = world.list_chain_ids()[0];
     world.kill_processes([world.list_stage_machines()[5]]);
     world.wait_until(90, |world| world.list_chain_ids() == [first_id]);
-    assert!(world.is_answer_running() && world.list_views().all(|view| view.placement_problem.is_none()));
+    assert!(world.is_stream_running() && world.list_views().all(|view| view.placement_problem.is_none()));
 }
 
 #[test]
 fn more_sessions_keep_the_added_chains_and_fewer_end_them() {
     let mut world = start_expanded(1, 11, 3);
     let chain_ids = world.list_chain_ids();
-    (world.request_count, world.request_time, world.answer_start_time) = (0, Duration::ZERO, None);
+    (world.request_count, world.request_time, world.stream_start_time) = (0, Duration::ZERO, None);
     world.select_workload(0, build_long_workload(2));
     world.assert_throughout(40, |world| world.list_chain_ids() == chain_ids);
     world.select_workload(0, build_long_workload(1));
@@ -113,13 +113,13 @@ fn machine_that_keeps_failing_returns_sooner_while_requests_queue() {
 }
 
 #[test]
-fn answer_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_replaced() {
+fn stream_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_replaced() {
     assert_seeds_pass(45, |seed| {
         let mut world = start_expanded(seed, 6, 2);
         let [first_id, added_id] = world.list_chain_ids()[..] else { panic!("{}", world.describe_plans()) };
         let stages = world.list_stage_machines();
         (0..world.machines.len()).for_each(|index| world.install_model_files(index));
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
         world.run_seconds(1);
         world.streams.running.retain(|stream| stream.chain_id == added_id);
         (world.streams.idle_chain_ids, world.request_count) = (vec![first_id], 0);
@@ -143,7 +143,7 @@ fn answer_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_repla
             Some(fault) => world.start_fault(*fault, target),
             None => world.set_availability(target, Availability::Paused),
         }
-        world.wait_until(30, |world| world.streams.move_count > 0 && world.is_answer_running());
+        world.wait_until(30, |world| world.streams.move_count > 0 && world.is_stream_running());
         Ok(())
     });
 }

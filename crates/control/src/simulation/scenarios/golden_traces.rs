@@ -45,7 +45,7 @@ fn run_command(world: &mut World, command: &str, number: usize) {
     match command {
         "wait" => world.run_seconds(number as u64),
         "streams" => {
-            (world.request_time, world.answer_start_time) = (Duration::from_secs(number as u64), Some(world.now));
+            (world.request_time, world.stream_start_time) = (Duration::from_secs(number as u64), Some(world.now));
             world.start_added_streams();
             world.run_seconds(2);
         }

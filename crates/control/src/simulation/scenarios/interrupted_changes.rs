@@ -15,13 +15,13 @@ use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
 impl World {
-    /// Returns once an answer of 25 minutes runs on a draining chain, for whose memory the pending one waits.
+    /// Returns once a stream of 25 minutes runs on a draining chain, for whose memory the pending one waits.
     fn start_blocking_drain(&mut self) {
         self.start_blocking_change(build_shorter_workload(1));
     }
 
     fn start_blocking_change(&mut self, workload: Workload) {
-        (self.request_time, self.answer_start_time) = (Duration::from_secs(1500), Some(self.now));
+        (self.request_time, self.stream_start_time) = (Duration::from_secs(1500), Some(self.now));
         self.run_seconds(12);
         self.start_slow_change(workload);
         self.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
@@ -51,8 +51,8 @@ fn draining_chain_relinks_after_a_restart() {
     assert_seeds_pass(6, |seed| {
         let mut world = World::start_with_copies(seed, 3);
         world.start_blocking_drain();
-        // In half of the seeds, the leader has no age of an answer.
-        world.answer_start_time.take_if(|_| seed % 2 == 0);
+        // In half of the seeds, the leader has no age of a stream.
+        world.stream_start_time.take_if(|_| seed % 2 == 0);
         world.run_seconds(1);
         world.start_process(world.list_phase_machines(ChainPhase::Draining)[seed as usize % 3]);
         world.run_seconds(1);
@@ -79,7 +79,7 @@ fn served_chain_returns_after_a_restart_during_a_fetch() {
         let mut world = World::start_with_copies(seed, 3);
         let target = world.list_stage_machines()[seed as usize % 3];
         world.install_model_files(target);
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.run_seconds(12);
         world.start_slow_change(build_other_workload());
         world.kill_processes([target]);
@@ -157,7 +157,7 @@ fn draining_chain_takes_requests_while_the_voters_have_no_quorum() {
 /// Whether the first plan lists a chain with all slots on machines that run, are available and have room for it.
 fn has_usable_standby(world: &World) -> bool {
     let mut listed =
-        world.checker.newest.get_default_placement().iter_open_listings().flat_map(|listing| listing.list_chains());
+        world.checker.newest.get_default_placement().iter_open_standby_sets().flat_map(|set| set.list_chains());
     listed.any(|chain| {
         let can_run = |stage: &Stage| {
             let machine = &world.machines[get_machine_index(stage.node)];
@@ -174,7 +174,7 @@ fn interrupt_random_change(seed: u64) -> Result<(), String> {
     let mut world = World::start_with_copies(seed, 5 + seed as usize % 3);
     let stages = world.list_stage_machines();
     let [changed, target] = [(); 2].map(|()| *stages.choose(&mut world.random).unwrap());
-    world.answer_start_time = world.random.random_bool(0.5).then_some(world.now);
+    world.stream_start_time = world.random.random_bool(0.5).then_some(world.now);
     world.run_seconds(12);
     match world.random.random_range(0..4) {
         0 => world.start_slow_change(build_other_workload()),
@@ -197,15 +197,15 @@ fn interrupt_random_change(seed: u64) -> Result<(), String> {
     world.run_until(Duration::from_secs(89), |world| world.count_serving_slots() > 0)?.ok_or("no service")?;
     world.ticks_per_shard = 1;
     if world.run_until(Duration::from_secs(90), World::has_all_slots)?.is_none() {
-        // If no chain of the endless answer's plan fits the change, only the answer's end can complete it.
+        // If no chain of the endless answer's plan fits the change, only the stream's end can complete it.
         let is_outgoing = |stream: &Stream| {
             let status = world.checker.newest.get_default_placement().statuses.get_row(&stream.chain_id);
             status.is_some_and(|status| matches!(status.state, ChainState::Outgoing { .. }))
         };
         let awaits_answer =
-            world.is_answer_running() && world.streams.running.iter().all(is_outgoing) && !has_usable_standby(&world);
-        world.answer_start_time.take_if(|_| awaits_answer).ok_or("the change is incomplete")?;
-        world.run_until(Duration::from_secs(10), World::has_all_slots)?.ok_or("the change outlasts the answer")?;
+            world.is_stream_running() && world.streams.running.iter().all(is_outgoing) && !has_usable_standby(&world);
+        world.stream_start_time.take_if(|_| awaits_answer).ok_or("the change is incomplete")?;
+        world.run_until(Duration::from_secs(10), World::has_all_slots)?.ok_or("the change outlasts the stream")?;
     }
     Ok(())
 }
@@ -216,15 +216,15 @@ fn service_returns_within_ninety_seconds_of_a_fault_during_any_change() {
 }
 
 #[test]
-fn lower_budget_that_has_waited_a_minute_for_an_answer_moves_it_to_a_standby() {
+fn lower_budget_that_has_waited_a_minute_for_a_stream_moves_it_to_a_standby() {
     [900_207, 900_378].into_iter().for_each(|seed| interrupt_random_change(seed).unwrap());
 }
 
 #[test]
-fn change_is_not_planned_again_while_answers_wait_for_a_reload() {
+fn change_is_not_planned_again_while_streams_wait_for_a_reload() {
     let mut world = World::start_with_copies(1, 3);
     let target = world.find_target();
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.run_seconds(12);
     world.start_slow_change(build_other_workload());
     world.kill_processes([target]);
@@ -236,10 +236,10 @@ fn change_is_not_planned_again_while_answers_wait_for_a_reload() {
 }
 
 #[test]
-fn answers_outlast_a_freeze_during_which_the_planned_change_becomes_ready() {
+fn streams_outlast_a_freeze_during_which_the_planned_change_becomes_ready() {
     let mut world = World::start_serving(1, &[(4, WIRED_LINK); 4], false);
     let target = world.find_target();
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(1500), Some(world.now));
     world.ticks_per_shard = u32::MAX;
     world.set_availability(target, Availability::Draining);
     world.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
@@ -248,17 +248,17 @@ fn answers_outlast_a_freeze_during_which_the_planned_change_becomes_ready() {
     world.ticks_per_shard = 1;
     world.run_seconds(15);
     world.resume_process(target);
-    world.wait_until(5, World::is_answer_running);
+    world.wait_until(5, World::is_stream_running);
 }
 
 #[test]
-fn young_answers_of_a_draining_chain_outlast_repeated_restarts() {
+fn young_streams_of_a_draining_chain_outlast_repeated_restarts() {
     assert_seeds_pass(12, |seed| {
         let mut world = World::start_with_copies(seed, 3);
         world.start_blocking_drain();
         let target = world.list_phase_machines(ChainPhase::Draining)[seed as usize % 3];
         for _ in 0..3 {
-            world.answer_start_time = Some(world.now);
+            world.stream_start_time = Some(world.now);
             world.run_seconds(4);
             world.kill_processes([target]);
             world.run_seconds(2);
@@ -280,11 +280,11 @@ fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
 }
 
 #[test]
-fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again() {
+fn stream_of_three_hours_outlasts_a_change_and_later_streams_do_not_postpone_it_again() {
     // Five machines hold the chains of two contexts together. Three hold only one chain.
     for (machine_count, is_other_model) in [(3, true), (3, false), (5, false)] {
         let mut world = World::start_serving(13, &vec![(4, WIRED_LINK); machine_count], false);
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(11_000), Some(world.now));
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
         match machine_count {
@@ -298,10 +298,10 @@ fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_
         world.ticks_per_shard = 1;
         world.run_seconds(90);
         world.assert_throughout(10_700, |world| world.is_first_chain_linked() && world.is_fully_serving());
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         if !is_other_model && machine_count == 3 {
             world.wait_until(30, |world| {
-                world.streams.move_count > 0 && world.is_answer_running() && world.has_all_slots()
+                world.streams.move_count > 0 && world.is_stream_running() && world.has_all_slots()
             });
             continue;
         }
@@ -312,11 +312,11 @@ fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_
 }
 
 #[test]
-fn answers_outlast_a_restart_of_another_stage_after_a_lowered_budget() {
+fn streams_outlast_a_restart_of_another_stage_after_a_lowered_budget() {
     assert_seeds_pass(8, |seed| {
         let mut world = World::start_with_copies(seed, 7);
         let stages = world.list_stage_machines();
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(1500), Some(world.now));
         world.run_seconds(12);
         // In half of the seeds, the chain is still active, since its successor cannot fetch.
         if seed % 2 == 0 {
@@ -375,13 +375,13 @@ fn service_returns_if_the_quorum_is_lost_between_a_drain_and_the_activation() {
 #[test]
 fn draining_chain_takes_requests_while_the_replacement_of_its_successor_fetches() {
     let mut world = World::start_serving(1, &[(4, WIRED_LINK); 3], false);
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(1500), Some(world.now));
     world.start_slow_change(build_shorter_workload(1));
     world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
     world.start_slow_change(build_other_workload());
     world.wait_until(20, World::is_fully_serving);
     world.assert_throughout(120, World::is_fully_serving);
-    (world.ticks_per_shard, world.answer_start_time) = (1, None);
+    (world.ticks_per_shard, world.stream_start_time) = (1, None);
     world.wait_until(1600, World::has_all_slots);
 }
 
@@ -433,10 +433,10 @@ fn chain_is_reactivated_again_in_a_change_that_follows_a_withdrawn_one() {
 }
 
 #[test]
-fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetches() {
+fn change_is_not_planned_again_while_streams_wait_for_a_returned_stage_that_fetches() {
     let mut world = World::start_with_copies(1, 3);
     let target = world.find_target();
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.run_seconds(12);
     world.start_slow_change(build_other_workload());
     world.kill_processes([target]);
@@ -449,14 +449,14 @@ fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetc
 }
 
 #[test]
-fn answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most() {
+fn stream_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most() {
     let mut world = World::start_with_copies(1, 3);
     world.start_blocking_model_change();
     world.wait_until(70, World::is_fully_serving);
     world.run_seconds(5);
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
-    world.assert_throughout(120, World::is_answer_running);
+    world.assert_throughout(120, World::is_stream_running);
     world.wait_until(1685, World::has_all_slots);
 }
 
@@ -478,11 +478,11 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
         world.run_seconds(15);
         world.assert_throughout(90, |world| world.is_first_chain_linked() && world.is_fully_serving());
 
-        // An answer that starts after the restart does not postpone the change again.
-        world.answer_start_time = Some(world.now);
+        // A stream that starts after the restart does not postpone the change again.
+        world.stream_start_time = Some(world.now);
         if !is_other_model {
             world.wait_until(30, |world| {
-                world.streams.move_count > 0 && world.is_answer_running() && world.has_all_slots()
+                world.streams.move_count > 0 && world.is_stream_running() && world.has_all_slots()
             });
             continue;
         }
@@ -493,19 +493,19 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
 
 #[test]
 #[should_panic(expected = "known bug drain-blocks-new-requests")]
-fn answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes() {
+fn stream_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes() {
     let mut world = World::start_with_copies(1, 3);
     world.start_blocking_model_change();
     world.wait_until(70, World::is_fully_serving);
     world.run_seconds(5);
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
     let delay = world.run_until(Duration::from_secs(120), |world| world.count_serving_slots() > 0).unwrap();
     assert!(delay.is_some(), "known bug drain-blocks-new-requests");
 }
 
 #[test]
-fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context() {
+fn stream_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context() {
     assert_seeds_pass(8, |seed| {
         let mut world = World::start_with_copies(seed, 3);
         let mut workload = build_shorter_workload(1);
@@ -516,9 +516,9 @@ fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_contex
         world.start_blocking_change(workload);
         world.wait_until(70, World::is_fully_serving);
         world.run_seconds(5);
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.wait_until(5, |world| !world.has_phase(ChainPhase::Active));
-        // The answer waits for a chain that a later command must not abort.
+        // The stream waits for a chain that a later command must not abort.
         if seed % 4 >= 2 {
             world.select_workload(0, build_shorter_workload(2));
         }
@@ -530,12 +530,12 @@ fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_contex
 
 #[test]
 #[should_panic(expected = "known bug moved-answers-confirm-context")]
-fn former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one() {
+fn former_context_serves_after_a_loss_while_moved_streams_wait_for_a_longer_one() {
     // Two of the machines hold one session of the former context, and none of the longer one.
     let mut world =
         World::start_serving(1, &[(0, WIRED_LINK), (5, WIRED_LINK), (5, WIRED_LINK), (5, WIRED_LINK)], true);
     (0..world.machines.len()).for_each(|index| world.install_model_files(index));
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(1500), Some(world.now));
     world.load_time = Duration::from_secs(8);
     world.run_seconds(12);
     let request = world.start_model_command(0, build_long_workload(1), true);
@@ -543,7 +543,7 @@ fn former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one(
     world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
     world.wait_until(70, World::is_fully_serving);
     world.run_seconds(5);
-    world.answer_start_time = Some(world.now);
+    world.stream_start_time = Some(world.now);
     world.wait_until(5, |world| !world.has_phase(ChainPhase::Active));
     world.kill_processes([world.find_target()]);
     let delay = world.run_until(Duration::from_secs(150), |world| world.count_serving_slots() > 0).unwrap();
@@ -554,7 +554,7 @@ fn former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one(
 
 #[test]
 #[should_panic(expected = "known bug drain-awaits-answers-during-model-set")]
-fn drain_moves_long_answers_to_a_standby_during_a_change_of_model() {
+fn drain_moves_long_streams_to_a_standby_during_a_change_of_model() {
     let mut world = World::start_with_copies(1, 4);
     let target = world.find_target();
     world.start_blocking_model_change();
@@ -563,25 +563,25 @@ fn drain_moves_long_answers_to_a_standby_during_a_change_of_model() {
     assert!(has_usable_standby(&world));
     let is_drained = |world: &World| !world.list_stage_machines().contains(&target);
     let delay = world.run_until(Duration::from_secs(150), is_drained).unwrap();
-    assert!(world.is_answer_running());
+    assert!(world.is_stream_running());
     assert!(delay.is_some(), "known bug drain-awaits-answers-during-model-set");
 }
 
 #[test]
-fn answer_of_25_minutes_outlasts_a_change_of_sessions_and_a_restart_with_one_plan() {
+fn stream_of_25_minutes_outlasts_a_change_of_sessions_and_a_restart_with_one_plan() {
     assert_seeds_pass(12, |seed| {
         let mut world = World::start_with_copies(seed, 3);
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(1500), Some(world.now));
         world.run_seconds(12);
         let epoch = world.get_epoch();
         world.start_slow_change(Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) });
         world.run_seconds([0, 10, 70, 600][seed as usize % 4]);
         world.start_process(world.list_stage_machines()[seed as usize % 3]);
         world.run_seconds(1);
-        world.wait_until(10, World::is_answer_running);
+        world.wait_until(10, World::is_stream_running);
         world.wait_until(70, |world| world.count_serving_slots() > 0);
-        world.assert_throughout(800, |world| world.is_answer_running() && world.count_serving_slots() > 0);
-        world.answer_start_time = None;
+        world.assert_throughout(800, |world| world.is_stream_running() && world.count_serving_slots() > 0);
+        world.stream_start_time = None;
         world.complete_change();
         assert_eq!((world.get_epoch(), world.streams.failure_count), (epoch + 1, 0), "{}", world.describe_plans());
         Ok(())

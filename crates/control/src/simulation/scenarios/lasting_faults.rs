@@ -108,14 +108,14 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
         let fleet = [&WIRED_FLEET[..], &[(3, WIRED_LINK); 14]][seed as usize % 2];
         let mut world = World::start_serving(seed, fleet, true);
         (0..fleet.len()).for_each(|index| world.install_model_files(index));
-        world.answer_start_time = Some(Duration::ZERO);
+        world.stream_start_time = Some(Duration::ZERO);
         world.run_seconds(2);
         let target = world.list_stage_machines()[seed as usize % 3];
         world.machines[target].drops_large_packets = true;
         world.wait_until(30, |world| world.get_epoch() == 2);
-        world.wait_until(5, |world| world.is_fully_serving() && world.is_answer_running());
+        world.wait_until(5, |world| world.is_fully_serving() && world.is_stream_running());
         let chain_ids = world.list_chain_ids();
-        let is_undisturbed = |world: &World| world.list_chain_ids() == chain_ids && world.is_answer_running();
+        let is_undisturbed = |world: &World| world.list_chain_ids() == chain_ids && world.is_stream_running();
         world.assert_throughout(100, is_undisturbed);
         let epoch = world.get_epoch();
         world.assert_throughout(100, |world| is_undisturbed(world) && world.get_epoch() == epoch);
@@ -195,9 +195,9 @@ fn failed_paths_stay_published_while_their_node_is_briefly_dead_in_gossip() {
 #[test]
 fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
     assert_seeds_pass(20, |seed| {
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         let has_standby = seed >= 10;
-        world.answer_start_time = has_standby.then_some(world.now).or(world.answer_start_time);
+        world.stream_start_time = has_standby.then_some(world.now).or(world.stream_start_time);
         world.run_seconds(2);
         assert_eq!(world.checker.newest.header.leader, Some(world.machines[0].id));
         let mut stages = world.list_stage_machines();

@@ -1,4 +1,4 @@
-//! What a new leader knows of running answers.
+//! What a new leader knows of running streams.
 
 use crate::simulation::{
     WIRED_LINK, World,
@@ -11,8 +11,8 @@ use std::{collections::BTreeSet, time::Duration};
 const OUTAGE_DURATION: Duration = Duration::from_secs(30);
 
 impl World {
-    fn start_with_answer(seed: u64, host_count: usize) -> Self {
-        World::start_unprotected_answer(seed, &build_host_fleet(host_count))
+    fn start_with_stream(seed: u64, host_count: usize) -> Self {
+        World::start_unprotected_stream(seed, &build_host_fleet(host_count))
     }
 
     /// Freezes the leader until another voter leads.
@@ -52,28 +52,28 @@ impl World {
             self.resume_process(target)
         }
         self.run_seconds(10);
-        self.is_answer_running().then_some(()).ok_or("the answer does not run".into())
+        self.is_stream_running().then_some(()).ok_or("the stream does not run".into())
     }
 }
 
 #[test]
 fn voter_added_during_an_outage_awaits_the_first_stage() {
     assert_seeds_pass(24, |seed| {
-        World::start_with_answer(seed, 6).check_first_stage_outage(seed, 10, World::replace_leader)
+        World::start_with_stream(seed, 6).check_first_stage_outage(seed, 10, World::replace_leader)
     });
 }
 
 #[test]
 fn leader_restarted_during_an_outage_awaits_the_first_stage() {
     assert_seeds_pass(24, |seed| {
-        World::start_with_answer(seed, 6).check_first_stage_outage(seed, 3, World::restart_leader)
+        World::start_with_stream(seed, 6).check_first_stage_outage(seed, 3, World::restart_leader)
     });
 }
 
 #[test]
 fn follower_restarted_during_an_outage_awaits_the_first_stage() {
     assert_seeds_pass(24, |seed| {
-        World::start_with_answer(seed, 4).check_first_stage_outage(seed, 3, |world| {
+        World::start_with_stream(seed, 4).check_first_stage_outage(seed, 3, |world| {
             let excluded = [world.get_leader_index(), world.list_stage_machines()[0]];
             for follower in world.list_voter_machines().into_iter().filter(|index| !excluded.contains(index)) {
                 world.start_process(follower);
@@ -87,7 +87,7 @@ fn follower_restarted_during_an_outage_awaits_the_first_stage() {
 #[test]
 fn new_leader_awaits_the_first_stage_of_a_draining_chain() {
     assert_seeds_pass(24, |seed| {
-        let mut world = World::start_with_answer(seed, [4, 6][seed as usize % 2]);
+        let mut world = World::start_with_stream(seed, [4, 6][seed as usize % 2]);
         world.request_time = Duration::from_secs(1500);
         world.start_slow_change(build_shorter_workload(1));
         world.wait_until(30, |world| world.has_phase(ChainPhase::Draining));
@@ -98,7 +98,7 @@ fn new_leader_awaits_the_first_stage_of_a_draining_chain() {
 #[test]
 fn leader_elected_after_a_quorum_loss_awaits_the_first_stage() {
     assert_seeds_pass(12, |seed| {
-        World::start_with_answer(seed, 4).check_first_stage_outage(seed, 0, |world| {
+        World::start_with_stream(seed, 4).check_first_stage_outage(seed, 0, |world| {
             let indexes = 0..world.machines.len();
             let pairs = indexes.clone().flat_map(|from| indexes.clone().map(move |to| (from, to)));
             world.blocked_pairs.extend(pairs.filter(|(from, to)| from != to));
@@ -131,7 +131,7 @@ fn restarted_voter_replaces_the_first_stage_of_an_idle_chain_at_once() {
 
 #[test]
 fn restarted_leader_on_the_first_stage_awaits_another_stage() {
-    let worlds = (0..100).map(|seed| World::start_unprotected_answer(seed, &[(4, WIRED_LINK); 5]));
+    let worlds = (0..100).map(|seed| World::start_unprotected_stream(seed, &[(4, WIRED_LINK); 5]));
     let mut checked_count = 0;
     for mut world in worlds.filter(|world| world.get_leader_index() == world.list_stage_machines()[0]).take(8) {
         let (stages, end_time) = (world.list_stage_machines(), world.now + OUTAGE_DURATION);
@@ -149,7 +149,7 @@ fn leader_restarted_during_an_outage_awaits_the_only_stage() {
     assert_seeds_pass(4, |seed| {
         let mut world = World::start_serving(seed, &[(0, WIRED_LINK), (12, WIRED_LINK)], true);
         world.machines[0].budget_bytes = world.machines[1].budget_bytes;
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.run_seconds(12);
         world.check_first_stage_outage(seed, 1, World::restart_leader)
     });

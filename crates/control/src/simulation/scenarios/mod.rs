@@ -17,7 +17,7 @@ mod overlapping_repairs;
 mod random_faults;
 mod random_models;
 mod removals;
-mod running_answers;
+mod running_streams;
 mod single_faults;
 mod slowdowns;
 mod standbys;

@@ -5,7 +5,7 @@ use crate::simulation::{WIRED_LINK, World, build_workload, machine::get_machine_
 use layerpool_types::{Availability, ChainId, ChainPhase};
 use std::time::Duration;
 
-/// Returns a cluster with two chains that run long answers, and the id and the first machine of each.
+/// Returns a cluster with two chains that run long streams, and the id and the first machine of each.
 fn start_two_chains() -> (World, [(ChainId, usize); 2]) {
     let mut world =
         World::start_serving(1, &[0, 3, 3, 3, 3, 3, 3, 3, 3].map(|layer_count| (layer_count, WIRED_LINK)), false);
@@ -13,7 +13,7 @@ fn start_two_chains() -> (World, [(ChainId, usize); 2]) {
     world.wait_until(60, |world| {
         world.has_recovered() && world.count_serving_slots() == build_workload(1).session_count
     });
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
     world.run_seconds(12);
     let chains = world.checker.newest.get_default_placement().chains.iter_rows();
     let chains = Vec::from_iter(chains.map(|(id, chain)| (id, get_machine_index(chain.stages[0].node))));
@@ -31,19 +31,19 @@ fn assert_chain_survives_restart(world: &mut World, (id, index): (ChainId, usize
 }
 
 #[test]
-fn answers_outlast_a_restart_while_the_repair_of_another_chain_fetches() {
+fn streams_outlast_a_restart_while_the_repair_of_another_chain_fetches() {
     let (mut world, [intact, (_, paused_index)]) = start_two_chains();
     world.ticks_per_shard = u32::MAX;
     world.set_availability(paused_index, Availability::Paused);
     world.run_seconds(20);
     assert!(world.has_phase(ChainPhase::Pending) && world.count_serving_slots() > 0);
     assert_chain_survives_restart(&mut world, intact);
-    (world.ticks_per_shard, world.answer_start_time) = (1, None);
+    (world.ticks_per_shard, world.stream_start_time) = (1, None);
     world.wait_until(700, World::has_all_slots);
 }
 
 #[test]
-fn reactivated_chain_neither_cancels_the_repair_of_another_nor_loses_its_answers() {
+fn reactivated_chain_neither_cancels_the_repair_of_another_nor_loses_its_streams() {
     let (mut world, [intact, (_, paused_index)]) = start_two_chains();
     world.set_availability(paused_index, Availability::Paused);
     world.wait_until(10, |world| {
@@ -60,7 +60,7 @@ fn reactivated_chain_neither_cancels_the_repair_of_another_nor_loses_its_answers
     assert!(world.count_serving_slots() > 0);
     assert_eq!(world.get_epoch(), repair_epoch);
     assert_chain_survives_restart(&mut world, intact);
-    world.answer_start_time = None;
+    world.stream_start_time = None;
     world.wait_until(700, World::has_all_slots);
 }
 

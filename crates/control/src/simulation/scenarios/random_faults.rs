@@ -32,7 +32,7 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
     run_faults(seed, defect, false)
 }
 
-fn run_faults(seed: u64, defect: Option<Defect>, has_answers: bool) -> Result<(), String> {
+fn run_faults(seed: u64, defect: Option<Defect>, has_streams: bool) -> Result<(), String> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     // The larger fleets run several chains.
     let machine_count: u32 =
@@ -51,11 +51,11 @@ fn run_faults(seed: u64, defect: Option<Defect>, has_answers: bool) -> Result<()
     (1..fleet.len()).filter(|_| random.random_bool(0.4)).for_each(|index| world.install_model_files(index));
     let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();
     let mut run = Run { world, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
-    run.inject_and_heal(has_answers).map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
+    run.inject_and_heal(has_streams).map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
 }
 
 impl Run {
-    fn inject_and_heal(&mut self, has_answers: bool) -> Result<(), String> {
+    fn inject_and_heal(&mut self, has_streams: bool) -> Result<(), String> {
         let formation_time = Duration::from_millis(self.world.random.random_range(0..8000));
         self.world.run_for(formation_time)?;
         if self.world.random.random() {
@@ -64,8 +64,8 @@ impl Run {
         // Faults that accumulate test the voters, and faults that are repaired test the plans.
         let repair_probability = self.world.random.random_range(0.0..1.0);
         for fault_index in 0..FAULT_COUNT {
-            if has_answers && fault_index % 3 == 0 {
-                self.world.answer_start_time = Some(self.world.now);
+            if has_streams && fault_index % 3 == 0 {
+                self.world.stream_start_time = Some(self.world.now);
             }
             let index = self.choose_machine();
             let name = self.inject_fault(index)?;
@@ -85,9 +85,9 @@ impl Run {
             }
         }
         self.heal_faults()?;
-        if has_answers {
+        if has_streams {
             self.require_condition("service", RECOVERY_TIMEOUT, |world| world.count_serving_slots() > 0)?;
-            self.world.answer_start_time = None;
+            self.world.stream_start_time = None;
         }
         self.require_condition("recovery", RECOVERY_TIMEOUT, World::has_recovered)?;
         self.require_condition("return of all slots", PENALTY_TIMEOUT, World::has_all_slots)
@@ -286,7 +286,7 @@ fn invariants_hold_and_service_returns() {
 }
 
 #[test]
-fn invariants_hold_and_service_returns_under_long_answers() {
+fn invariants_hold_and_service_returns_under_long_streams() {
     assert_seeds_pass(60, |seed| run_faults(seed, None, true));
 }
 

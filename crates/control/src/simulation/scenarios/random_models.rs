@@ -55,13 +55,13 @@ fn run_changes(seed: u64) -> Result<(), String> {
             world.end_fault(target);
         }
         // The next change follows the first chain on demand at once.
-        (world.request_count, world.answer_start_time) = (2, Some(world.now));
+        (world.request_count, world.stream_start_time) = (2, Some(world.now));
         world.run_until(DEMAND_TIMEOUT, |world| {
             let has_workload = world.checker.newest.get_served_workload().is_some_and(|served| **served == workload);
             has_workload && world.count_serving_slots() > 1
         })?;
     }
-    (world.request_count, world.answer_start_time) = (0, None);
+    (world.request_count, world.stream_start_time) = (0, None);
     let has_recovered = |world: &World| {
         let state = &world.checker.newest;
         let added_count = state.added_models.iter_rows().filter(|(_, model)| model.selection.is_some()).count();

@@ -433,7 +433,7 @@ fn leader_that_can_only_send_is_replaced_within_two_seconds() {
 fn stage_without_power_is_not_reported_as_a_failed_path() {
     for seed in 0..24 {
         let mut world = World::start_serving(seed, &WIRED_FLEET, true);
-        world.answer_start_time = (seed % 2 == 0).then_some(world.now);
+        world.stream_start_time = (seed % 2 == 0).then_some(world.now);
         world.run_seconds(12);
         // A machine that has lost power closes no connection, like a frozen process.
         world.get_process(world.list_stage_machines()[seed as usize % 3]).held_inputs = Some(Vec::new());

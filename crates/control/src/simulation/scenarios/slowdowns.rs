@@ -1,6 +1,6 @@
-//! Stages that compute far below their planned speed while an answer runs.
+//! Stages that compute far below their planned speed while a stream runs.
 
-use super::standbys::{LOAD_SECONDS, start_answer};
+use super::standbys::{LOAD_SECONDS, start_stream};
 use crate::simulation::{
     WIRED_LINK, World,
     machine::{WIRELESS_LINK, compute_budget_bytes, get_machine_index},
@@ -16,16 +16,16 @@ impl World {
     }
 
     fn has_replaced_machine(&self, index: usize) -> bool {
-        !self.list_stage_machines().contains(&index) && self.is_answer_running() && self.is_fully_serving()
+        !self.list_stage_machines().contains(&index) && self.is_stream_running() && self.is_fully_serving()
     }
 }
 
 #[test]
-fn slow_stage_is_named_within_twenty_seconds_and_its_answer_moves_within_a_minute() {
+fn slow_stage_is_named_within_twenty_seconds_and_its_stream_moves_within_a_minute() {
     assert_seeds_pass(12, |seed| {
         // Three stages whose memory holds one chain or two, and a single stage.
         let fleets = [&WIRED_FLEET[..], &[(5, WIRED_LINK); 4], &[(12, WIRED_LINK), (12, WIRELESS_LINK)]];
-        let mut world = start_answer(seed, fleets[seed as usize % 3]);
+        let mut world = start_stream(seed, fleets[seed as usize % 3]);
         let stages = world.list_stage_machines();
         let target = stages[seed as usize / 3 % stages.len()];
         world.run_seconds(5);
@@ -38,9 +38,9 @@ fn slow_stage_is_named_within_twenty_seconds_and_its_answer_moves_within_a_minut
 }
 
 #[test]
-fn answer_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster() {
+fn stream_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster() {
     // The standby needs the busy wireless machine, and the first one holds the model alone once its budget is raised.
-    let mut world = start_answer(1, &[(6, WIRED_LINK), (6, WIRED_LINK), (6, WIRELESS_LINK)]);
+    let mut world = start_stream(1, &[(6, WIRED_LINK), (6, WIRED_LINK), (6, WIRELESS_LINK)]);
     world.set_cpu_share(2, Some(15));
     world.machines[1].speed_percent = 2;
     world.wait_until(20, |world| world.names_slow_machines(&[1]));
@@ -52,7 +52,7 @@ fn answer_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster(
 
 #[test]
 fn named_stage_whose_speed_varies_around_the_threshold_is_replaced_within_a_minute() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     let target = world.find_target();
     for (speed_percent, seconds) in [(30, 10), (50, 10)].repeat(3) {
         world.machines[target].speed_percent = speed_percent;
@@ -63,7 +63,7 @@ fn named_stage_whose_speed_varies_around_the_threshold_is_replaced_within_a_minu
 
 #[test]
 fn varying_slowdown_is_found_among_stages_that_exceed_their_planned_speed() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     let target = world.find_target();
     world.machines.iter_mut().for_each(|machine| machine.speed_percent = 300);
     world.run_seconds(30);
@@ -76,10 +76,10 @@ fn varying_slowdown_is_found_among_stages_that_exceed_their_planned_speed() {
 
 #[test]
 fn slow_stage_that_rarely_gets_work_is_replaced() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     let target = world.find_target();
     for (speed_percent, seconds) in [(0, 30), (20, 3)].repeat(16) {
-        (world.machines[target].speed_percent, world.answer_start_time) = (speed_percent, Some(world.now));
+        (world.machines[target].speed_percent, world.stream_start_time) = (speed_percent, Some(world.now));
         world.run_seconds(seconds);
     }
     world.wait_until(5 + LOAD_SECONDS, |world| world.has_replaced_machine(target));
@@ -87,14 +87,14 @@ fn slow_stage_that_rarely_gets_work_is_replaced() {
 
 #[test]
 fn stage_with_its_planned_speed_is_not_slow_beside_underestimated_ones() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     world.machines[1..].iter_mut().for_each(|machine| machine.speed_percent = 500);
     world.assert_throughout(100, |world| world.names_slow_machines(&[]));
 }
 
 #[test]
 fn bursts_of_thirty_seconds_move_no_layers() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     let target = world.find_target();
     for speed_percent in [5, 100].repeat(8) {
         world.machines[target].speed_percent = speed_percent;
@@ -105,7 +105,7 @@ fn bursts_of_thirty_seconds_move_no_layers() {
 
 #[test]
 fn equally_slow_stages_are_not_replaced() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     world.run_seconds(10);
     for (index, speed_percent) in world.list_stage_machines().into_iter().zip([15, 20, 30].repeat(2)) {
         world.machines[index].speed_percent = speed_percent;
@@ -115,7 +115,7 @@ fn equally_slow_stages_are_not_replaced() {
 
 #[test]
 fn new_leader_continues_the_observation() {
-    let mut world = start_answer(1, &WIRED_FLEET);
+    let mut world = start_stream(1, &WIRED_FLEET);
     let leader = world.get_leader_index();
     let target = world.list_stage_machines().into_iter().find(|index| *index != leader).unwrap();
     world.machines[target].speed_percent = 20;
@@ -131,19 +131,19 @@ fn new_leader_continues_the_observation() {
 fn needed_machine_gets_fewer_layers_until_its_slowdown_expires_or_it_is_resumed() {
     let count_layers =
         |world: &World| world.list_stage_shards(1).iter().filter(|key| matches!(key, ShardKey::Layer(_))).count();
-    let mut world = start_answer(1, &[(10, WIRED_LINK); 2]);
+    let mut world = start_stream(1, &[(10, WIRED_LINK); 2]);
     world.request_time = Default::default();
     for lifetime_minutes in [Some(15), Some(30), None] {
         world.machines[1].speed_percent = 20;
-        world.answer_start_time = Some(world.now);
+        world.stream_start_time = Some(world.now);
         world.run_seconds(55);
-        world.answer_start_time = None;
+        world.stream_start_time = None;
         world.wait_until(5 + LOAD_SECONDS, |world| count_layers(world) == 2 && world.is_fully_serving());
-        (world.machines[1].speed_percent, world.answer_start_time) = (100, Some(world.now));
+        (world.machines[1].speed_percent, world.stream_start_time) = (100, Some(world.now));
         world.assert_throughout(60 * lifetime_minutes.unwrap_or(1) - 10, |world| world.names_slow_machines(&[1]));
         world.machines[1].resume_count += u64::from(lifetime_minutes.is_none());
         world.publish_facts(1);
-        world.answer_start_time = None;
+        world.stream_start_time = None;
         world.wait_until(240, |world| {
             count_layers(world) > 4 && world.list_chain_ids().len() == 1 && world.is_fully_serving()
         });

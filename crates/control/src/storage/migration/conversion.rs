@@ -6,8 +6,8 @@ use super::{types as released, version_5};
 use crate::{
     DiscardedHistory, ModelSelection, ModelState, NodeRecord, PlanRecord, Revision,
     chain_status::{ChainState, ChainStatus},
-    listing::Listing,
     merge::UnmergedChanges,
+    standby_set::StandbySet,
     state::{Header, State, Version, VoterSet},
 };
 use layerpool_planner::{ForcedStage, Workload};
@@ -44,7 +44,7 @@ pub fn convert_state(state: &released::State) -> State {
             .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, id.epoch, status)))),
         listings: state
             .chains
-            .convert_rows(|id, _| Some(((convert_chain_id(state, &id)?, id.epoch), Listing::default()))),
+            .convert_rows(|id, _| Some(((convert_chain_id(state, &id)?, id.epoch), StandbySet::default()))),
         plans: state.plans.convert_values(convert_plan),
         ..version_5::Tables::default()
     };

@@ -8,7 +8,7 @@ use crate::{
     chain_status::{ChainState, ChainStatus},
     consensus::DurableState,
     deployment::{MovingStreams, Placement, PlacementSummary},
-    listing::{Listing, ListingId},
+    standby_set::{StandbySet, StandbySetId},
     state::{Entry, State},
     table::{Table, TableDelta},
 };
@@ -85,7 +85,7 @@ macro_rules! define_tables {
 define_tables! {
     chains: ChainId => Chain,
     statuses: ChainId => ChainStatus,
-    listings: ListingId => Listing,
+    listings: StandbySetId => StandbySet,
     plans: u64 => PlanRecord,
     summary: () => Summary,
     added_placements: ContentHash => AddedPlacement,
@@ -119,7 +119,14 @@ impl Tables {
             state.header.epoch = state.header.epoch.max(placement.get_summary().epoch);
             state.placements.insert(model.get_deployment_id(), placement);
         }
-        let Self { header: Header { active_epoch, complete_epoch }, chains, statuses, listings, plans, .. } = self;
+        let Self {
+            header: Header { active_epoch, complete_epoch },
+            chains,
+            statuses,
+            listings: standby_sets,
+            plans,
+            ..
+        } = self;
         let Summary { problem, awaited_nodes, shortfall_bytes, moving_streams, router_bits } =
             self.summary.get_row(&()).map(|summary| Summary::clone(summary)).unwrap_or_default();
         let summary = PlacementSummary {
@@ -134,7 +141,7 @@ impl Tables {
             router_bits,
         };
         let summary = Table::from_rows(index, (index > 0).then_some(((), summary)));
-        state.placements.insert(DeploymentId::Default, Placement { chains, statuses, listings, plans, summary });
+        state.placements.insert(DeploymentId::Default, Placement { chains, statuses, standby_sets, plans, summary });
         state
     }
 }
@@ -171,7 +178,10 @@ fn convert_added_placement(index: u64, chains: &[AddedChain], plans: impl Iterat
     Placement {
         chains: Table::from_rows(index, chains.iter().map(|added| (added.id, added.chain.clone()))),
         statuses: Table::from_rows(index, chains.iter().map(|added| (added.id, convert_status(added)))),
-        listings: Table::from_rows(index, chains.iter().map(|added| ((added.id, added.id.epoch), Listing::default()))),
+        standby_sets: Table::from_rows(
+            index,
+            chains.iter().map(|added| ((added.id, added.id.epoch), StandbySet::default())),
+        ),
         plans: Table::from_rows(index, plans),
         summary: Table::from_rows(index, [((), summary)]),
     }
@@ -199,7 +209,7 @@ mod tests {
             assert_eq!([list_phases(state, "kept"), list_phases(state, "gone")], [vec![ChainPhase::Active], vec![]]);
             let (default, added) = (state.get_default_placement(), &state.list_deployments()[1..]);
             assert!(default.get_summary().active_epoch > 0 && default.has_any_status(ChainStatus::is_serving));
-            assert!(default.iter_listings().any(|listing| !listing.list_standbys().is_empty()));
+            assert!(default.iter_standby_sets().any(|set| !set.list_standbys().is_empty()));
             assert_eq!(added.iter().map(|each| each.plans.iter_rows().len()).sum::<usize>(), plan_count);
             assert!(added.iter().all(|each| each.list_target_chains().count() == each.requested.iter().count()));
             state.placements.values().for_each(Placement::assert_invariants);

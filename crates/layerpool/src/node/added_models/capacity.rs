@@ -4,7 +4,7 @@ use crate::node::context::NodeContext;
 use anyhow::{bail, ensure};
 use layerpool_control::{AddedModelView, ChainView, ControlView, RetainedModel, Workload};
 use layerpool_membership::MemberState;
-use layerpool_planner::{Vacancy, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
+use layerpool_planner::{FreeCapacity, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
 use layerpool_types::{Availability, Chain, ChainPhase, ContentHash, NodeFacts, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
@@ -45,13 +45,13 @@ pub fn has_room(
             && !member.link.is_inbound_blocked
             && member.facts.availability == Availability::Available
     });
-    let mut vacancies = BTreeMap::from_iter(available_members.map(|(&node, member)| {
+    let mut capacities = BTreeMap::from_iter(available_members.map(|(&node, member)| {
         let memory_bytes = get_usable_bytes(member.facts.budget_bytes);
         let disk_bytes = compute_free_disk_bytes(view, (node, &member.facts), replaced);
         // This machine has opened the source, which its gossip may not show yet.
         let is_source = node == context.get_id() || member.facts.storage.source_models.contains(&workload.model);
         let disk_bytes = if is_source { u64::MAX } else { disk_bytes };
-        (node, Vacancy { node, memory_bytes, disk_bytes, runs_default_model: false, bytes_per_second: 0 })
+        (node, FreeCapacity { node, memory_bytes, disk_bytes, is_shared: false, bytes_per_second: 0 })
     }));
     let is_complete = |chain: &Chain| chain.stages.iter().all(|stage| absent_node != Some(stage.node));
     let default_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active).map(|own| {
@@ -60,11 +60,11 @@ pub fn has_room(
     });
     let added_chains = list_other_chains(view, replaced).map(|(_, chain)| Chain::clone(&chain.chain));
     for stage in default_chains.chain(added_chains).flat_map(|chain| chain.stages) {
-        let Some(vacancy) = vacancies.get_mut(&stage.node) else { continue };
-        vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
+        let Some(capacity) = capacities.get_mut(&stage.node) else { continue };
+        capacity.memory_bytes = capacity.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
     }
     let has_path = |left, right| !view.failed_paths.iter().any(|path| [(left, right), (right, left)].contains(path));
-    place_added_model(workload, &Vec::from_iter(vacancies.into_values()), has_path).is_some()
+    place_added_model(workload, &Vec::from_iter(capacities.into_values()), has_path).is_some()
 }
 
 fn is_kept(chain: &ChainView) -> bool {

@@ -1,7 +1,7 @@
 //! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
 
 use super::{
-    Step, arrivals::Arrival, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths,
+    Step, arrivals::Arrival, hop_faults::HopFaults, node_health::NodeMonitor, observation::Observation, paths::Paths,
     reservations::Preemption, standby::Reclamations, timer::Timer,
 };
 use crate::{
@@ -21,7 +21,7 @@ const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 const STALL_REASON: &str = "it made no progress in loading its layers";
 
 #[derive(Default)]
-pub(super) struct Verdict {
+pub(super) struct ChainHealth {
     pub observation: Observation,
     /// Since when the chain has been faulty.
     pub fault_time: Option<Duration>,
@@ -60,55 +60,55 @@ struct History {
 }
 
 #[derive(Default)]
-pub(super) struct Verdicts {
-    verdicts: BTreeMap<ChainId, Verdict>,
+pub(super) struct ChainMonitor {
+    chains: BTreeMap<ChainId, ChainHealth>,
     pub reclamations: Reclamations,
 }
 
-impl Verdicts {
+impl ChainMonitor {
     /// Returns `None` for a chain that the current step has added.
-    pub fn get_verdict(&self, id: &ChainId) -> Option<&Verdict> {
-        self.verdicts.get(id)
+    pub fn get_health(&self, id: &ChainId) -> Option<&ChainHealth> {
+        self.chains.get(id)
     }
 
     pub fn find_oldest_stream_epoch(&self) -> Option<u64> {
-        self.verdicts.values().filter_map(|verdict| verdict.stream_epoch).min()
+        self.chains.values().filter_map(|health| health.stream_epoch).min()
     }
 
-    pub fn iter_verdicts(&self) -> impl Iterator<Item = (ChainId, &Verdict)> {
-        self.verdicts.iter().map(|(id, verdict)| (*id, verdict))
+    pub fn iter_chains(&self) -> impl Iterator<Item = (ChainId, &ChainHealth)> {
+        self.chains.iter().map(|(id, health)| (*id, health))
     }
 
     pub fn is_fetched(&self, id: &ChainId) -> bool {
-        self.get_verdict(id).is_some_and(|verdict| verdict.observation.is_fetched())
+        self.get_health(id).is_some_and(|health| health.observation.is_fetched())
     }
 
     pub fn awaits_streams(&self, now: Duration) -> bool {
-        self.verdicts.values().any(|verdict| verdict.awaits_streams(now))
+        self.chains.values().any(|health| health.awaits_streams(now))
     }
 
-    /// Gives each chain of the draft a verdict, and passes on the streams of those that have left it.
-    fn follow_draft(&mut self, step: &Step, health: &mut Health) {
+    /// Monitors each chain of the deployment, and passes on the streams of those that have left it.
+    fn follow_chains(&mut self, step: &Step, node_monitor: &mut NodeMonitor) {
         let summary = step.deployment.get_summary();
         let is_committed = |id: &ChainId| step.deployment.chains.get_row(id).is_some();
-        let ended = self.verdicts.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
-        for verdict in ended.filter(|verdict| verdict.is_pending()) {
-            for (node, reason) in verdict.list_faulty_nodes(step) {
-                health.record_failed_plan(step, node, reason);
+        let ended = self.chains.iter().filter(|(id, _)| !is_committed(id)).map(|(_, health)| health);
+        for health in ended.filter(|health| health.is_pending()) {
+            for (node, reason) in health.list_faulty_nodes(step) {
+                node_monitor.record_failed_plan(step, node, reason);
             }
         }
-        let ended = self.verdicts.extract_if(.., |id, _| !is_committed(id));
-        let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.stream_epoch.is_some()));
+        let ended = self.chains.extract_if(.., |id, _| !is_committed(id));
+        let lost_chains = Vec::from_iter(ended.filter(|(_, health)| health.stream_epoch.is_some()));
         for (id, chain, status) in step.deployment.list_chains() {
-            let verdict = self.verdicts.entry(id).or_insert_with(|| {
+            let health = self.chains.entry(id).or_insert_with(|| {
                 let inherited = summary.moving_streams.get(&id).into_iter().flatten();
                 let arrivals = inherited.map(|streams| Arrival::new(step.now, streams.clone()));
                 let history = History { arrivals: arrivals.collect(), ..History::default() };
-                Verdict { fetched_time: step.now, history, ..Verdict::default() }
+                ChainHealth { fetched_time: step.now, history, ..ChainHealth::default() }
             });
-            verdict.history.committed_router_bits = summary.router_bits.get(&id).copied().unwrap_or(0);
-            verdict.model_key = Some((chain.model, chain.context_tokens));
-            let can_take_streams = |lost: &Verdict| {
+            health.history.committed_router_bits = summary.router_bits.get(&id).copied().unwrap_or(0);
+            health.model_key = Some((chain.model, chain.context_tokens));
+            let can_take_streams = |lost: &ChainHealth| {
                 lost.model_key.is_some_and(|(model, context_tokens)| {
                     model == chain.model
                         && (context_tokens == chain.context_tokens || status.find_waiting_epoch().is_some())
@@ -118,68 +118,69 @@ impl Verdicts {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
                 // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
-                let routers = if is_successor { lost.list_routers(step, health) } else { Vec::new() };
+                let routers = if is_successor { lost.list_routers(step, node_monitor) } else { Vec::new() };
                 let is_draining_standby = is_successor && status.get_phase() == ChainPhase::Draining;
                 if !status.is_pending() && lost.observation.is_interrupted || is_draining_standby || !routers.is_empty()
                 {
                     let streams = MovingStreams { epoch, routers, loss_ms: step.clock_ms };
-                    verdict.history.arrivals.push(Arrival::new(step.now, streams));
+                    health.history.arrivals.push(Arrival::new(step.now, streams));
                 }
             }
         }
     }
 
-    /// Adds to the draft what a new leader could not observe: the streams that await a router or a draining chain.
-    pub fn record_moving_streams(&mut self, step: &mut Step, health: &mut Health) {
-        self.follow_draft(step, health);
+    /// Adds to the next state what a new leader could not observe: the streams that await a router or a draining chain.
+    pub fn record_moving_streams(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor) {
+        self.follow_chains(step, node_monitor);
         let list_streams = |(id, status): (ChainId, &Arc<ChainStatus>)| {
-            let streams = self.verdicts[&id].history.arrivals.iter().map(|arrival| &arrival.streams);
+            let streams = self.chains[&id].history.arrivals.iter().map(|arrival| &arrival.streams);
             let is_draining = status.get_phase() == ChainPhase::Draining;
             let streams = Vec::from_iter(streams.filter(|streams| is_draining || !streams.routers.is_empty()).cloned());
             (!streams.is_empty()).then_some((id, streams))
         };
         let moving_streams = BTreeMap::from_iter(step.deployment.statuses.iter_rows().filter_map(list_streams));
-        let header = &step.draft.header;
-        let router_bits = BTreeMap::from_iter(self.verdicts.iter().filter_map(|(id, verdict)| {
-            let is_leader_only = header.voters.current.len() > 1 && verdict.observation.nodes.iter().eq(&header.leader);
-            let new_bits = verdict.history.streams.filter(|_| is_leader_only).map_or(0, |streams| streams.router_bits);
-            Some((*id, verdict.history.committed_router_bits | new_bits)).filter(|(_, bits)| *bits != 0)
+        let header = &step.next_state.header;
+        let router_bits = BTreeMap::from_iter(self.chains.iter().filter_map(|(id, health)| {
+            let is_leader_only = header.voters.current.len() > 1 && health.observation.nodes.iter().eq(&header.leader);
+            let new_bits = health.history.streams.filter(|_| is_leader_only).map_or(0, |streams| streams.router_bits);
+            Some((*id, health.history.committed_router_bits | new_bits)).filter(|(_, bits)| *bits != 0)
         }));
         step.deployment
             .update_summary(|summary| (summary.moving_streams, summary.router_bits) = (moving_streams, router_bits));
     }
 
-    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
-        self.follow_draft(step, health);
+    pub fn update_chains(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor, paths: &Paths) {
+        self.follow_chains(step, node_monitor);
         for (id, chain, status) in step.deployment.clone().list_chains() {
-            let mut observation = Observation::from_reports(step, health, paths, (id, chain, status));
-            observation.request_reports(step, health, status.get_phase());
-            let verdict = self.verdicts.get_mut(&id).expect("each chain of the draft has a verdict");
-            verdict.preemption = step.find_preemption(chain, status, observation.is_interrupted);
+            let mut observation = Observation::from_reports(step, node_monitor, paths, (id, chain, status));
+            observation.request_reports(step, node_monitor, status.get_phase());
+            let health = self.chains.get_mut(&id).expect("each chain of the next state is monitored");
+            health.preemption = step.find_preemption(chain, status, observation.is_interrupted);
             // For its streams, an immediate preemption is the loss of that node.
-            let evicted_node = match (verdict.preemption, status.get_phase()) {
+            let evicted_node = match (health.preemption, status.get_phase()) {
                 (Some(Preemption::Immediate(node)), ChainPhase::Draining) => Some(node),
                 _ => None,
             };
             if evicted_node.is_some() {
                 (observation.is_linked, observation.is_interrupted) = (false, true);
             }
-            verdict.record_observation(step, health, status, observation);
-            verdict.update_failed_hops(step, health, status);
-            if verdict.observation.is_linked && !verdict.failed_hops.is_empty() {
-                verdict.relink_time = Some(step.now);
+            health.record_observation(step, node_monitor, status, observation);
+            health.update_failed_hops(step, node_monitor, status);
+            if health.observation.is_linked && !health.failed_hops.is_empty() {
+                health.relink_time = Some(step.now);
             }
-            let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
-            verdict.refusals = verdict.observation.nodes.iter().filter_map(find_refusal).collect();
-            verdict.refusals.extend(evicted_node.map(|node| (node, "a model of higher priority needs it".into())));
-            verdict.check_progress(step, health, id, chain);
-            verdict.fault_time = verdict.is_faulty().then(|| verdict.fault_time.unwrap_or(step.now));
+            let find_refusal =
+                |node: &NodeId| Some((*node, health.check_refusal(step, node_monitor, id, chain, *node)?));
+            health.refusals = health.observation.nodes.iter().filter_map(find_refusal).collect();
+            health.refusals.extend(evicted_node.map(|node| (node, "a model of higher priority needs it".into())));
+            health.check_progress(step, node_monitor, id, chain);
+            health.fault_time = health.is_faulty().then(|| health.fault_time.unwrap_or(step.now));
         }
         // Spares may have failed together with the stages, and each one in a repair costs `Timer::BudgetReplyTimeout`.
-        if self.verdicts.values().any(|verdict| !verdict.observation.is_linked) {
-            let (members, state) = (step.members, step.draft.clone());
+        if self.chains.values().any(|health| !health.observation.is_linked) {
+            let (members, state) = (step.members, step.next_state.clone());
             for id in members.keys().filter(|id| is_alive(members, id) && state.is_admitted(id)) {
-                health.request_report(step, *id, Timer::MaxReportAge.get_duration());
+                node_monitor.request_report(step, *id, Timer::MaxReportAge.get_duration());
             }
         }
     }
@@ -192,7 +193,7 @@ fn compute_stall_timeout(chain: &Chain) -> Duration {
     Duration::from_secs(shard_seconds * MAX_DOWNLOAD_COUNT as u64) + Timer::MinStallTimeout
 }
 
-impl Verdict {
+impl ChainHealth {
     /// Whether the chain needs other nodes or another order, as opposed to time for loading.
     pub fn is_faulty(&self) -> bool {
         !self.refusals.is_empty() || !self.observation.silent_nodes.is_empty() || !self.failed_hops.is_empty()
@@ -216,7 +217,7 @@ impl Verdict {
     }
 
     /// The time since a later plan followed that of the oldest reported stream. Zero if none has.
-    pub fn estimate_answer_age(&self, step: &Step) -> Duration {
+    pub fn estimate_stream_age(&self, step: &Step) -> Duration {
         let epoch = self.stream_epoch.filter(|_| self.has_stream_report()).unwrap_or(u64::MAX);
         let next_plan = step.deployment.plans.iter_rows().find(|(other, _)| *other > epoch);
         let next_plan = next_plan.filter(|(other, _)| *other <= step.deployment.get_summary().active_epoch);
@@ -240,17 +241,17 @@ impl Verdict {
 
     /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
     /// exited has none.
-    fn list_routers(&self, step: &Step, health: &Health) -> Vec<NodeId> {
+    fn list_routers(&self, step: &Step, node_monitor: &NodeMonitor) -> Vec<NodeId> {
         let router_bits =
             self.history.streams.map_or(self.history.committed_router_bits, |streams| streams.router_bits);
         let has_exited =
             |node: &NodeId| self.observation.has_exited_stage() && self.observation.silent_nodes.contains(node);
         let is_awaited = |node: &NodeId| {
-            health.is_silent(step.now, node)
+            node_monitor.is_silent(step.now, node)
                 && self.history.arrivals.iter().any(|arrival| arrival.streams.routers.contains(node))
         };
         let is_router = |node: &NodeId| router_bits & StreamSummary::compute_router_bit(*node) != 0 || is_awaited(node);
-        let nodes = step.draft.nodes.iter_rows().filter(|(_, record)| !record.is_removed).map(|(node, _)| node);
+        let nodes = step.next_state.nodes.iter_rows().filter(|(_, record)| !record.is_removed).map(|(node, _)| node);
         nodes.filter(|node| is_router(node) && !has_exited(node)).collect()
     }
 
@@ -258,14 +259,15 @@ impl Verdict {
     fn list_faulty_nodes(&self, step: &Step) -> BTreeMap<NodeId, String> {
         let silent = self.observation.silent_nodes.iter().map(|node| (*node, "it stopped answering".to_owned()));
         let ends = self.failed_hops.keys().flat_map(|&(from, to)| [(from, to), (to, from)]);
-        let ends = ends.map(|(node, peer)| (node, format!("its path to {} failed", step.draft.get_node_name(&peer))));
+        let ends =
+            ends.map(|(node, peer)| (node, format!("its path to {} failed", step.next_state.get_node_name(&peer))));
         silent.chain(ends).chain(self.refusals.clone()).collect()
     }
 
     fn record_observation(
         &mut self,
         step: &mut Step,
-        health: &mut Health,
+        node_monitor: &mut NodeMonitor,
         status: &ChainStatus,
         observation: Observation,
     ) {
@@ -273,7 +275,7 @@ impl Verdict {
         let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
         if is_new_phase && phase == ChainPhase::Active {
-            observation.nodes.iter().for_each(|node| health.record_activation(step, *node));
+            observation.nodes.iter().for_each(|node| node_monitor.record_activation(step, *node));
         }
         if was_pending && is_new_phase && self.stream_epoch.is_some() {
             history.move_start_time = Some(step.now);
@@ -286,7 +288,7 @@ impl Verdict {
         }
         let is_outgoing = matches!(status.state, ChainState::Outgoing { .. });
         self.outgoing_time = is_outgoing.then(|| self.outgoing_time.unwrap_or(step.now));
-        self.return_time = observation.nodes.iter().filter_map(|node| health.find_return_time(node)).max();
+        self.return_time = observation.nodes.iter().filter_map(|node| node_monitor.find_return_time(node)).max();
         history.streams = observation.streams.or(history.streams);
         self.stream_epoch = match (status.state, history.streams) {
             (ChainState::Pending { stream_epoch, .. }, _) => stream_epoch,
@@ -294,7 +296,7 @@ impl Verdict {
             // No stage has told this leader, so it assumes that the chain is in use.
             (_, None) => Some(status.min_stream_epoch),
         };
-        history.arrivals.retain_mut(|arrival| arrival.advance_time(step, health, observation.is_linked));
+        history.arrivals.retain_mut(|arrival| arrival.advance_time(step, node_monitor, observation.is_linked));
         self.stream_epoch = history.arrivals.iter().map(|arrival| arrival.streams.epoch).chain(self.stream_epoch).min();
         self.observation = observation;
     }
@@ -312,7 +314,7 @@ impl Verdict {
     fn check_refusal(
         &self,
         step: &Step,
-        health: &mut Health,
+        node_monitor: &mut NodeMonitor,
         id: ChainId,
         chain: &Chain,
         node: NodeId,
@@ -336,18 +338,18 @@ impl Verdict {
         });
         if let Some(ChainReport::Refused { reason }) = observation.reports.get(&node) {
             if facts.is_some_and(|facts| supplies_only_replacement(&step.deployment, facts, chain)) {
-                health.readmit_node(node, id);
+                node_monitor.readmit_node(node, id);
             } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
-                health.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
+                node_monitor.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
             }
             return Some(reason.clone());
         }
         if observation.is_linked {
-            health.readmit_node(node, id);
+            node_monitor.readmit_node(node, id);
         }
         let is_stalled =
-            observation.is_interrupted && self.is_stalled(step.now, chain) && health.is_excluded(step, &node);
-        let removal = step.draft.is_removed(&node).then_some("it was removed");
+            observation.is_interrupted && self.is_stalled(step.now, chain) && node_monitor.is_excluded(step, &node);
+        let removal = step.next_state.is_removed(&node).then_some("it was removed");
         // Its links may predate its firewall, but other nodes open a connection for each request.
         let is_blocked = chain.stages.first().is_some_and(|first| first.node == node)
             && step.members.get(&node).is_some_and(|member| member.link.is_inbound_blocked);
@@ -355,19 +357,19 @@ impl Verdict {
         declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).or(firewall).map(str::to_owned)
     }
 
-    fn update_failed_hops(&mut self, step: &mut Step, health: &Health, status: &ChainStatus) {
+    fn update_failed_hops(&mut self, step: &mut Step, node_monitor: &NodeMonitor, status: &ChainStatus) {
         let Observation { reports, silent_nodes, hop_faults, .. } = &self.observation;
         let mut faults = hop_faults.clone();
         // A stage that cannot reach the leader cannot report the fault of its own hop.
-        if let Some(leader) = step.draft.header.leader.filter(|_| faults.is_empty() && !status.is_pending()) {
+        if let Some(leader) = step.next_state.header.leader.filter(|_| faults.is_empty() && !status.is_pending()) {
             faults.extend(silent_nodes.iter().map(|node| ((leader, *node), HopFault::Silent)));
         }
         // A node drops the link to itself when its computation stalls, and then refuses the chain with that reason.
         faults.retain(|(from, to), _| from != to);
         let is_loading = |(_, next)| !matches!(reports.get(&next), None | Some(ChainReport::Loaded { .. }));
-        let failed_hops = self.history.hop_faults.update_faults(step, health, &faults, is_loading);
+        let failed_hops = self.history.hop_faults.update_faults(step, node_monitor, &faults, is_loading);
         for &(from, to) in failed_hops.keys().filter(|hop| !self.failed_hops.contains_key(hop)) {
-            let [from_name, to_name] = [from, to].map(|node| step.draft.get_node_name(&node));
+            let [from_name, to_name] = [from, to].map(|node| step.next_state.get_node_name(&node));
             tracing::info!("the hop from {from_name} to {to_name} has failed");
             step.update_policy(|policy, clock_ms| policy.record_hop_failure((from, to), clock_ms));
         }
@@ -375,7 +377,7 @@ impl Verdict {
     }
 
     /// Blames a stall on the nodes that are still fetching or loading, or else on the first stage.
-    fn check_progress(&mut self, step: &mut Step, health: &mut Health, id: ChainId, chain: &Chain) {
+    fn check_progress(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor, id: ChainId, chain: &Chain) {
         let observation = &self.observation;
         let awaits_memory = observation.is_fetched() && observation.has_waiting_node();
         if observation.is_linked || awaits_memory || !observation.silent_nodes.is_empty() {
@@ -388,15 +390,15 @@ impl Verdict {
                 return self.history.progress_time = step.now;
             }
             for node in stalled {
-                health.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
+                node_monitor.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
                 if step.deployment.is_default() {
                     step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
                 }
             }
             // This attempt has outlasted their exclusions, and the next one should try other nodes first.
-            for node in health.list_failed_nodes(step, STALL_REASON) {
-                if !health.is_excluded(step, &node) && !observation.nodes.contains(&node) {
-                    health.exclude_node(step, node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
+            for node in node_monitor.list_failed_nodes(step, STALL_REASON) {
+                if !node_monitor.is_excluded(step, &node) && !observation.nodes.contains(&node) {
+                    node_monitor.exclude_node(step, node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! How long a chain is awaited, and how long it may drain, for answers that no standby could continue.
+//! How long a chain is awaited, and how long it may drain, for streams that no standby could continue.
 
 use crate::simulation::{
     machine::get_machine_index,
@@ -24,7 +24,7 @@ impl World {
 fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan() {
     assert_seeds_pass(72, |seed| {
         let fault_index = seed / 3 % 3;
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         let (chain_ids, target) = (world.list_chain_ids(), world.list_stage_machines()[seed as usize % 3]);
         let others = (0..WIRED_FLEET.len()).filter(|index| *index != target);
         match fault_index {
@@ -52,12 +52,12 @@ fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan(
 }
 
 #[test]
-fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
+fn new_leader_knows_the_streams_of_a_first_stage_that_was_the_leader() {
     let is_leader_first = |world: &World| {
         world.list_stage_machines()[0] == get_machine_index(world.checker.newest.header.leader.unwrap())
     };
     let mut world =
-        (0..50).map(|seed| World::start_unprotected_answer(seed, &WIRED_FLEET)).find(is_leader_first).unwrap();
+        (0..50).map(|seed| World::start_unprotected_stream(seed, &WIRED_FLEET)).find(is_leader_first).unwrap();
     world.get_process(world.list_stage_machines()[0]).held_inputs = Some(Vec::new());
     let seconds = world.wait_until(45, World::has_new_chain).as_secs();
     assert!((35..42).contains(&seconds), "the repair committed after {seconds} s");
@@ -67,7 +67,7 @@ fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
 fn new_leader_continues_the_wait_for_a_frozen_stage() {
     let get_leader = |world: &World| get_machine_index(world.checker.newest.header.leader.unwrap());
     assert_seeds_pass(8, |seed| {
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         world.get_process(world.list_stage_machines()[seed as usize % 2]).held_inputs = Some(Vec::new());
         world.run_seconds(15);
         let leader = get_leader(&world);
@@ -84,7 +84,7 @@ fn new_leader_continues_the_wait_for_a_frozen_stage() {
 #[test]
 fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
     assert_seeds_pass(8, |seed| {
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         let leader = world.checker.newest.header.leader;
         let leader_index = get_machine_index(leader.unwrap());
         let target = world.list_stage_machines().into_iter().find(|index| *index != leader_index).unwrap();
@@ -99,14 +99,14 @@ fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
 }
 
 #[test]
-fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
-    for (answer_seconds, expected_seconds) in [(0, 35..38), (100, 50..53), (130, 60..63)] {
-        let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
+fn wait_for_an_exited_stage_follows_the_age_of_its_streams() {
+    for (stream_seconds, expected_seconds) in [(0, 35..38), (100, 50..53), (130, 60..63)] {
+        let mut world = World::start_unprotected_stream(1, &WIRED_FLEET);
         let run_second = |world: &mut World| {
             world.unix_seconds += 1;
             world.run_seconds(1);
         };
-        (0..answer_seconds).for_each(|_| run_second(&mut world));
+        (0..stream_seconds).for_each(|_| run_second(&mut world));
         world.kill_processes([world.find_target()]);
         let seconds = (1..90).find(|_| {
             run_second(&mut world);
@@ -117,9 +117,9 @@ fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
 }
 
 #[test]
-fn young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
+fn young_stream_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
     assert_seeds_pass(27, |seed| {
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         let target = world.list_stage_machines()[seed as usize % 3];
         world.terminate_process(target);
         world.run_seconds([1, 5, 30][seed as usize / 3 % 3]);
@@ -131,17 +131,17 @@ fn young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
 }
 
 #[test]
-fn spare_replaces_a_terminated_stage_at_once_if_no_answer_runs() {
-    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
-    world.answer_start_time = None;
+fn spare_replaces_a_terminated_stage_at_once_if_no_stream_runs() {
+    let mut world = World::start_unprotected_stream(1, &WIRED_FLEET);
+    world.stream_start_time = None;
     world.run_seconds(1);
     world.terminate_process(world.find_target());
     world.wait_until(3, |world| world.has_new_chain() && world.is_fully_serving());
 }
 
 #[test]
-fn young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
-    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
+fn young_stream_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
+    let mut world = World::start_unprotected_stream(1, &WIRED_FLEET);
     let target = world.find_target();
     world.kill_processes([target]);
     world.run_seconds(2);
@@ -152,7 +152,7 @@ fn young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
 
 #[test]
 fn short_silence_during_a_long_reload_keeps_the_plan() {
-    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
+    let mut world = World::start_unprotected_stream(1, &WIRED_FLEET);
     let stages = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
     world.ticks_per_shard = u32::MAX;
     world.machines[stages[0]].shards.clear();
@@ -209,7 +209,7 @@ fn drain_lets_a_request_of_25_minutes_complete_and_is_bounded() {
 
 #[test]
 fn draining_chain_outlasts_a_short_freeze_only() {
-    let mut world = World::start_unprotected_answer(13, &WIRED_FLEET);
+    let mut world = World::start_unprotected_stream(13, &WIRED_FLEET);
     let target = world.find_target();
     world.request_time = Duration::from_secs(1500);
     world.start_slow_change(build_shorter_workload(1));
@@ -244,18 +244,18 @@ fn sum_hop_penalties(world: &World) -> f64 {
 }
 
 fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
-    let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
+    let mut world = World::start_unprotected_stream(seed, &build_host_fleet(7));
     freeze_stage(&mut world, seed, freeze_seconds)?;
     Ok(world.get_epoch() == UNPROTECTED_EPOCH && world.is_fully_serving())
 }
 
 #[test]
-fn answers_outlast_two_freezes_with_a_short_return_between_them() {
+fn streams_outlast_two_freezes_with_a_short_return_between_them() {
     assert_seeds_pass(18, |seed| check_freezes(seed, &[7, 18])?.then_some(()).ok_or("the chain was replaced".into()));
 }
 
 #[test]
-fn answers_outlast_three_freezes_with_short_returns_between_them() {
+fn streams_outlast_three_freezes_with_short_returns_between_them() {
     for seconds in [[5, 5, 15], [9, 9, 9], [5, 15, 5]] {
         assert_seeds_pass(18, |seed| {
             check_freezes(seed, &seconds)?.then_some(()).ok_or(format!("replaced after {seconds:?}"))
@@ -266,7 +266,7 @@ fn answers_outlast_three_freezes_with_short_returns_between_them() {
 #[test]
 fn quick_restarts_of_a_stage_fail_no_hop() {
     assert_seeds_pass(6, |seed| {
-        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let mut world = World::start_unprotected_stream(seed, &WIRED_FLEET);
         let leader = world.checker.newest.header.leader.map(get_machine_index);
         let target = world.list_stage_machines().into_iter().find(|index| Some(*index) != leader).unwrap();
         for _ in 0..10 {
@@ -287,18 +287,18 @@ fn quick_restarts_of_a_stage_fail_no_hop() {
 }
 
 #[test]
-fn drain_lets_an_answer_of_three_hours_continue_on_other_machines() {
+fn drain_lets_a_stream_of_three_hours_continue_on_other_machines() {
     // Five machines hold the old and the new chain together, and four do not.
     for machine_count in [4, 5] {
         let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
-        (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(11_000), Some(world.now));
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
         let target = world.find_target();
         world.set_availability(target, Availability::Draining);
-        world.wait_until(90, |world| !world.list_stage_machines().contains(&target) && world.is_answer_running());
+        world.wait_until(90, |world| !world.list_stage_machines().contains(&target) && world.is_stream_running());
         world.assert_throughout(10_700, |world| {
-            world.is_answer_running() && world.is_fully_serving() && world.get_epoch() == 2
+            world.is_stream_running() && world.is_fully_serving() && world.get_epoch() == 2
         });
     }
 }
@@ -306,7 +306,7 @@ fn drain_lets_an_answer_of_three_hours_continue_on_other_machines() {
 #[test]
 fn three_freezes_with_short_returns_between_them_give_no_hop_a_penalty() {
     for seed in 0..9 {
-        let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
+        let mut world = World::start_unprotected_stream(seed, &build_host_fleet(7));
         freeze_stage(&mut world, seed, &[5, 5, 15]).unwrap();
         assert_eq!(sum_hop_penalties(&world), 0.0, "seed {seed}");
     }

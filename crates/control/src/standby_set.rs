@@ -9,25 +9,25 @@ use layerpool_types::{Chain, ChainId, ModelKey, Stage};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
-/// Plans and ended listings that no stream needs are kept up to these numbers.
+/// Plans and ended standby sets that no stream needs are kept up to these numbers.
 const PLAN_HISTORY_LENGTH: usize = 64;
-const ENDED_LISTING_COUNT: usize = 32;
+const ENDED_STANDBY_SET_COUNT: usize = 32;
 /// A chain that outlives many spares keeps the standbys of this many plans.
-const MAX_CURRENT_LISTING_COUNT: usize = 8;
+const MAX_CURRENT_STANDBY_SET_COUNT: usize = 8;
 
 /// A chain, and the epoch of a plan that has listed standbys for it.
-pub type ListingId = (ChainId, u64);
+pub type StandbySetId = (ChainId, u64);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
-    state: ListingState,
+pub struct StandbySet {
+    state: StandbySetState,
     /// Present once the chain has left service.
     former_chain: Option<Arc<Chain>>,
     standbys: Vec<Standby>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum ListingState {
+enum StandbySetState {
     #[default]
     Current,
     /// Plans from this epoch on list it only while streams of earlier ones run.
@@ -57,16 +57,16 @@ impl Standby {
 
 /// A chain with the standbys that one plan has added for it.
 #[derive(Clone, Debug, PartialEq)]
-pub struct ListingView {
+pub struct StandbySetView {
     pub chain_id: ChainId,
     pub chain: Arc<Chain>,
     epoch: u64,
-    listing: Arc<Listing>,
+    set: Arc<StandbySet>,
 }
 
-impl ListingView {
+impl StandbySetView {
     pub fn list_standbys(&self) -> Vec<Chain> {
-        self.listing.standbys.iter().map(|standby| standby.build_chain(&self.chain, self.epoch)).collect()
+        self.set.standbys.iter().map(|standby| standby.build_chain(&self.chain, self.epoch)).collect()
     }
 
     /// The chain and its standbys.
@@ -76,25 +76,25 @@ impl ListingView {
 
     /// Whether the standbys are meant for a chain in service, so that their shards are kept on disk.
     pub fn is_current(&self) -> bool {
-        self.listing.state == ListingState::Current
+        self.set.state == StandbySetState::Current
     }
 
     pub fn is_in_plan(&self, epoch: u64) -> bool {
-        self.epoch <= epoch && !matches!(self.listing.state, ListingState::Ended(end_epoch) if end_epoch <= epoch)
+        self.epoch <= epoch && !matches!(self.set.state, StandbySetState::Ended(end_epoch) if end_epoch <= epoch)
     }
 }
 
 impl Placement {
-    pub fn iter_listings(&self) -> impl Iterator<Item = ListingView> {
-        self.listings.iter_rows().filter_map(|((chain_id, epoch), listing)| {
-            let chain = listing.former_chain.as_ref().or(self.chains.get_row(&chain_id))?.clone();
-            Some(ListingView { chain_id, chain, epoch, listing: listing.clone() })
+    pub fn iter_standby_sets(&self) -> impl Iterator<Item = StandbySetView> {
+        self.standby_sets.iter_rows().filter_map(|((chain_id, epoch), set)| {
+            let chain = set.former_chain.as_ref().or(self.chains.get_row(&chain_id))?.clone();
+            Some(StandbySetView { chain_id, chain, epoch, set: set.clone() })
         })
     }
 
-    /// The listings whose chains a later plan may still put into service.
-    pub fn iter_open_listings(&self) -> impl Iterator<Item = ListingView> {
-        self.iter_listings().filter(|listing| listing.is_in_plan(u64::MAX))
+    /// The standby sets whose chains a later plan may still put into service.
+    pub fn iter_open_standby_sets(&self) -> impl Iterator<Item = StandbySetView> {
+        self.iter_standby_sets().filter(|set| set.is_in_plan(u64::MAX))
     }
 
     /// The oldest plan whose streams can move from `chain` to the chain `id`. With another context, only those of the plan
@@ -110,32 +110,32 @@ impl Placement {
 
     /// The listed chains that are not in service, and have the model and the context of `key`.
     pub fn list_reserve_chains(&self, key: ModelKey) -> Vec<Chain> {
-        let listings = self.iter_open_listings().filter(|listing| listing.chain.get_model_key() == key);
-        listings.flat_map(|listing| listing.list_chains()).filter(|chain| !self.is_in_service(chain)).collect()
+        let standby_sets = self.iter_open_standby_sets().filter(|set| set.chain.get_model_key() == key);
+        standby_sets.flat_map(|set| set.list_chains()).filter(|chain| !self.is_in_service(chain)).collect()
     }
 
     pub fn is_in_service(&self, chain: &Chain) -> bool {
         self.chains.get_row(&chain.compute_id()).is_some()
     }
 
-    /// Makes the plan that this draft adds list `standbys` for the chain `id`, which is in service.
-    pub fn add_listing(&mut self, id: ChainId, standbys: &[ChainLayout]) {
+    /// Makes the plan that is being added list `standbys` for the chain `id`, which is in service.
+    pub fn add_standby_set(&mut self, id: ChainId, standbys: &[ChainLayout]) {
         let Some(chain) = self.chains.get_row(&id) else { return };
         let standbys = standbys.iter().map(|layout| Standby::from_layout(chain, layout)).collect();
         let epoch = self.get_summary().epoch;
-        self.listings.insert_row((id, epoch), Listing { state: ListingState::Current, former_chain: None, standbys });
-        let current =
-            Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == id && listing.is_current()));
-        if let Some(oldest) = current.first().filter(|_| current.len() > MAX_CURRENT_LISTING_COUNT) {
-            self.listings.update_row((id, oldest.epoch), |listing| listing.state = ListingState::Superseded(epoch));
+        self.standby_sets
+            .insert_row((id, epoch), StandbySet { state: StandbySetState::Current, former_chain: None, standbys });
+        let current = Vec::from_iter(self.iter_standby_sets().filter(|set| set.chain_id == id && set.is_current()));
+        if let Some(oldest) = current.first().filter(|_| current.len() > MAX_CURRENT_STANDBY_SET_COUNT) {
+            self.standby_sets.update_row((id, oldest.epoch), |set| set.state = StandbySetState::Superseded(epoch));
         }
     }
 
-    /// Puts `chain` into service without a plan. An open listing must have it, so that no plan's list changes.
+    /// Puts `chain` into service without a plan. An open standby set must have it, so that no plan's list changes.
     pub fn add_listed_chain(&mut self, chain: Chain, status: ChainStatus) {
         let id = chain.compute_id();
-        if self.listings.get_row(&(id, self.get_summary().epoch)).is_none() {
-            self.listings.insert_row((id, self.get_summary().epoch), Listing::default());
+        if self.standby_sets.get_row(&(id, self.get_summary().epoch)).is_none() {
+            self.standby_sets.insert_row((id, self.get_summary().epoch), StandbySet::default());
         }
         self.chains.insert_row(id, chain);
         self.statuses.insert_row(id, status);
@@ -144,33 +144,34 @@ impl Placement {
     /// Takes the chain `id` out of service. With `has_streams`, it and its standbys stay listed for those.
     pub fn remove_chain(&mut self, id: &ChainId, has_streams: bool) {
         let next_epoch = self.get_summary().epoch + 1;
-        let state = if has_streams { ListingState::Superseded(next_epoch) } else { ListingState::Ended(next_epoch) };
-        for view in Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == *id)) {
-            self.listings.update_row((*id, view.epoch), |listing| {
-                listing.state = if view.is_current() { state } else { listing.state };
-                listing.former_chain = Some(view.chain);
+        let state =
+            if has_streams { StandbySetState::Superseded(next_epoch) } else { StandbySetState::Ended(next_epoch) };
+        for view in Vec::from_iter(self.iter_standby_sets().filter(|set| set.chain_id == *id)) {
+            self.standby_sets.update_row((*id, view.epoch), |set| {
+                set.state = if view.is_current() { state } else { set.state };
+                set.former_chain = Some(view.chain);
             });
         }
         self.chains.remove_row(id);
         self.statuses.remove_row(id);
     }
 
-    /// Leaves what only streams before `oldest_stream_epoch` could use out of the plan that this draft adds, and
+    /// Leaves what only streams before `oldest_stream_epoch` could use out of the plan that is being added, and
     /// shortens the history.
     pub fn prune_plans(&mut self, oldest_stream_epoch: u64) {
         let (new_epoch, mut ended) = (self.get_summary().epoch, Vec::new());
-        for (id, listing) in self.listings.clone().iter_rows() {
-            match listing.state {
-                ListingState::Superseded(epoch) if epoch <= oldest_stream_epoch => {
-                    self.listings.update_row(id, |listing| listing.state = ListingState::Ended(new_epoch));
+        for (id, set) in self.standby_sets.clone().iter_rows() {
+            match set.state {
+                StandbySetState::Superseded(epoch) if epoch <= oldest_stream_epoch => {
+                    self.standby_sets.update_row(id, |set| set.state = StandbySetState::Ended(new_epoch));
                 }
-                ListingState::Ended(epoch) if epoch <= oldest_stream_epoch => ended.push((epoch, id)),
+                StandbySetState::Ended(epoch) if epoch <= oldest_stream_epoch => ended.push((epoch, id)),
                 _ => {}
             }
         }
         ended.sort();
-        for (epoch, id) in ended.into_iter().rev().skip(ENDED_LISTING_COUNT) {
-            self.listings.remove_row(&id);
+        for (epoch, id) in ended.into_iter().rev().skip(ENDED_STANDBY_SET_COUNT) {
+            self.standby_sets.remove_row(&id);
             self.update_summary(|summary| summary.complete_epoch = summary.complete_epoch.max(epoch));
         }
         let epochs = self.plans.iter_rows().rev().skip(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
@@ -206,9 +207,9 @@ mod tests {
             let chain = build_sized_layout(list_nodes(255)).into_chain(1, &build_workload(0));
             let id = chain.compute_id();
             state.chains.insert_row(id, chain);
-            state.add_listing(id, &Vec::from_iter((first..first + 10).map(list_nodes).map(build_sized_layout)));
+            state.add_standby_set(id, &Vec::from_iter((first..first + 10).map(list_nodes).map(build_sized_layout)));
         }
-        let byte_count = postcard::to_stdvec(&state.listings).unwrap().len();
+        let byte_count = postcard::to_stdvec(&state.standby_sets).unwrap().len();
         println!("{byte_count} bytes of standbys, {} of chains", postcard::to_stdvec(&state.chains).unwrap().len());
         assert!(byte_count < 100_000);
     }

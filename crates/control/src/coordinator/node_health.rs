@@ -71,7 +71,7 @@ struct NodeHealth {
 }
 
 #[derive(Default)]
-pub(super) struct Health {
+pub(super) struct NodeMonitor {
     nodes: BTreeMap<NodeId, NodeHealth>,
 }
 
@@ -91,7 +91,7 @@ fn differs_only_in_streams(old: &WorkerReport, new: &WorkerReport) -> bool {
     old.iter().map(omit_streams).eq(new.iter().map(omit_streams))
 }
 
-impl Health {
+impl NodeMonitor {
     /// Returns whether the next step is urgent.
     pub fn handle_report(
         &mut self,
@@ -182,7 +182,7 @@ impl Health {
     pub fn request_report(&mut self, step: &mut Step, id: NodeId, max_age: Duration) {
         let node = self.nodes.entry(id).or_default();
         if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now - contact.time > max_age) {
-            let timeout_factor = step.draft.get_timeout_factor();
+            let timeout_factor = step.next_state.get_timeout_factor();
             node.ping = Some(Ping {
                 start_time: step.now,
                 retry_due: step.now + Timer::PingInterval * timeout_factor,
