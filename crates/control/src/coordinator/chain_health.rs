@@ -25,6 +25,8 @@ pub(super) struct ChainHealth {
     pub observation: Observation,
     /// Since when the chain has been faulty.
     pub fault_time: Option<Duration>,
+    /// A stage's process has exited since then. Its successor accepts connections before its first report arrives.
+    pub has_exited_stage: bool,
     /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
     pub refusals: BTreeMap<NodeId, String>,
     /// Since when each has been at fault.
@@ -175,6 +177,8 @@ impl ChainMonitor {
             health.refusals.extend(evicted_node.map(|node| (node, "a model of higher priority needs it".into())));
             health.check_progress(step, node_monitor, id, chain);
             health.fault_time = health.is_faulty().then(|| health.fault_time.unwrap_or(step.now));
+            health.has_exited_stage =
+                health.is_faulty() && (health.has_exited_stage || health.observation.has_exited_stage());
         }
         // Spares may have failed together with the stages, and each one in a repair costs `Timer::BudgetReplyTimeout`.
         if self.chains.values().any(|health| !health.observation.is_linked) {

@@ -26,7 +26,7 @@ pub(super) fn compute_remaining_grace(
     let Some(fault_time) = health.fault_time.filter(|_| health.refusals.is_empty()) else { return Duration::ZERO };
     let fault_age = step.now - fault_time;
     let outage_age = status.outage_start_ms.map_or(fault_age, |start_ms| step.get_age(start_ms));
-    let grace = select_grace(cost, health.stream_epoch.is_some(), health.observation.has_exited_stage());
+    let grace = select_grace(cost, health.stream_epoch.is_some(), health.has_exited_stage);
     // An old stream is worth a longer wait: half of its age when the outage began.
     let stream_age = health.estimate_stream_age(step).saturating_sub(outage_age) * u32::from(cost.ends_streams);
     let mut remainder = grace.max(Timer::MaxGrace.get_duration().min(stream_age / 2)).saturating_sub(outage_age);

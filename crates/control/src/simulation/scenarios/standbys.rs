@@ -378,3 +378,20 @@ fn owner_gets_the_memory_of_a_long_stream_whose_successor_is_on_another_machine(
         assert_eq!(world.streams.move_count, 1, "{}", world.describe_plans());
     }
 }
+
+#[test]
+fn restarted_stage_keeps_its_chain_although_it_listens_before_it_reports() {
+    for stage_index in 0..3 {
+        let mut world = start_stream(1, &TIGHT_FLEET);
+        let (ids, target) = (world.list_chain_ids(), world.list_stage_machines()[stage_index]);
+        world.kill_processes([target]);
+        world.run_seconds(4);
+        // The other stages' connections are no longer refused, and the leader still hears nothing.
+        world.start_fault(Fault::Partition, target);
+        world.start_process(target);
+        world.run_seconds(1);
+        world.end_fault(target);
+        world.assert_throughout(30, |world| world.list_chain_ids() == ids);
+        assert!(world.is_stream_running());
+    }
+}
