@@ -3,7 +3,7 @@
 //! Until then, the leader counts them as streams of that chain. Otherwise a repair could choose a standby that their plan
 //! does not list, or an optional change could replace the only chain that it does list.
 
-use super::{Step, node_health::NodeMonitor, timer::Timer};
+use super::{Step, timer::Timer};
 use crate::deployment::MovingStreams;
 use std::time::Duration;
 
@@ -19,13 +19,13 @@ impl Arrival {
     }
 
     /// Returns `false` once the streams have had the time to reach their new chain, or their leases have expired.
-    pub fn advance_time(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor, is_chain_linked: bool) -> bool {
+    pub fn advance_time(&mut self, step: &mut Step, is_chain_linked: bool) -> bool {
         let MovingStreams { routers, loss_ms, .. } = &self.streams;
         for router in routers {
-            node_monitor.request_report(step, *router, Timer::InterruptedReportAge.get_duration());
+            step.request_report(*router, Timer::InterruptedReportAge.get_duration());
         }
         let awaits_router = step.get_age(*loss_ms) < Timer::MaxGrace.get_duration()
-            && routers.iter().any(|router| node_monitor.is_silent(step.now, router));
+            && routers.iter().any(|router| step.is_silent(router));
         if awaits_router || !is_chain_linked {
             self.blocked_time = step.now;
         }

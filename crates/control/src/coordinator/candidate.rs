@@ -3,7 +3,6 @@
 
 use super::{
     Step,
-    node_health::NodeMonitor,
     preconditions::{Preconditions, adds_slots},
     succession::Replacement,
     timer::Timer,
@@ -124,7 +123,7 @@ impl Candidate {
 
     /// Returns the replacements to commit now, and records the budgets that their nodes declared. Excludes the nodes
     /// that have not accepted their part.
-    pub fn take_accepted(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor) -> Vec<Replacement> {
+    pub fn take_accepted(&mut self, step: &mut Step) -> Vec<Replacement> {
         let is_decided = |replacement: &Replacement| {
             replacement.standbys.len() == replacement.added.len()
                 && list_stages(replacement).all(|stage| self.parts[&stage.node].reply.is_some())
@@ -142,7 +141,7 @@ impl Candidate {
                         "{} did not accept its part of a plan: {reason}",
                         step.next_state.get_node_name(&node)
                     );
-                    node_monitor.exclude_node(step, node, Timer::BudgetExclusion, None, reason);
+                    step.exclude_node(node, Timer::BudgetExclusion, None, reason);
                 }
             }
         }

@@ -1,8 +1,8 @@
 //! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
 
 use super::{
-    Step, arrivals::Arrival, hop_faults::HopFaults, node_health::NodeMonitor, observation::Observation, paths::Paths,
-    reservations::Preemption, standby::Reclamations, timer::Timer,
+    Step, arrivals::Arrival, hop_faults::HopFaults, observation::Observation, paths::Paths, reservations::Preemption,
+    standby::Reclamations, timer::Timer,
 };
 use crate::{
     chain_status::{ChainState, ChainStatus},
@@ -90,13 +90,14 @@ impl ChainMonitor {
     }
 
     /// Monitors each chain of the deployment, and passes on the streams of those that have left it.
-    fn follow_chains(&mut self, step: &Step, node_monitor: &mut NodeMonitor) {
-        let summary = step.deployment.get_summary();
-        let is_committed = |id: &ChainId| step.deployment.chains.get_row(id).is_some();
+    fn follow_chains(&mut self, step: &mut Step) {
+        let deployment = step.deployment.clone();
+        let summary = deployment.get_summary();
+        let is_committed = |id: &ChainId| deployment.chains.get_row(id).is_some();
         let ended = self.chains.iter().filter(|(id, _)| !is_committed(id)).map(|(_, health)| health);
         for health in ended.filter(|health| health.is_pending()) {
             for (node, reason) in health.list_faulty_nodes(step) {
-                node_monitor.record_failed_plan(step, node, reason);
+                step.record_failed_plan(node, reason);
             }
         }
         let ended = self.chains.extract_if(.., |id, _| !is_committed(id));
@@ -120,7 +121,7 @@ impl ChainMonitor {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
                 // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
-                let routers = if is_successor { lost.list_routers(step, node_monitor) } else { Vec::new() };
+                let routers = if is_successor { lost.list_routers(step) } else { Vec::new() };
                 let is_draining_standby = is_successor && status.get_phase() == ChainPhase::Draining;
                 if !status.is_pending() && lost.observation.is_interrupted || is_draining_standby || !routers.is_empty()
                 {
@@ -132,8 +133,8 @@ impl ChainMonitor {
     }
 
     /// Adds to the next state what a new leader could not observe: the streams that await a router or a draining chain.
-    pub fn record_moving_streams(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor) {
-        self.follow_chains(step, node_monitor);
+    pub fn record_moving_streams(&mut self, step: &mut Step) {
+        self.follow_chains(step);
         let list_streams = |(id, status): (ChainId, &Arc<ChainStatus>)| {
             let streams = self.chains[&id].history.arrivals.iter().map(|arrival| &arrival.streams);
             let is_draining = status.get_phase() == ChainPhase::Draining;
@@ -151,11 +152,11 @@ impl ChainMonitor {
             .update_summary(|summary| (summary.moving_streams, summary.router_bits) = (moving_streams, router_bits));
     }
 
-    pub fn update_chains(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor, paths: &Paths) {
-        self.follow_chains(step, node_monitor);
+    pub fn update_chains(&mut self, step: &mut Step, paths: &Paths) {
+        self.follow_chains(step);
         for (id, chain, status) in step.deployment.clone().list_chains() {
-            let mut observation = Observation::from_reports(step, node_monitor, paths, (id, chain, status));
-            observation.request_reports(step, node_monitor, status.get_phase());
+            let mut observation = Observation::from_reports(step, paths, (id, chain, status));
+            observation.request_reports(step, status.get_phase());
             let health = self.chains.get_mut(&id).expect("each chain of the next state is monitored");
             health.preemption = step.find_preemption(chain, status, observation.is_interrupted);
             // For its streams, an immediate preemption is the loss of that node.
@@ -166,16 +167,15 @@ impl ChainMonitor {
             if evicted_node.is_some() {
                 (observation.is_linked, observation.is_interrupted) = (false, true);
             }
-            health.record_observation(step, node_monitor, status, observation);
-            health.update_failed_hops(step, node_monitor, status);
+            health.record_observation(step, status, observation);
+            health.update_failed_hops(step, status);
             if health.observation.is_linked && !health.failed_hops.is_empty() {
                 health.relink_time = Some(step.now);
             }
-            let find_refusal =
-                |node: &NodeId| Some((*node, health.check_refusal(step, node_monitor, id, chain, *node)?));
+            let find_refusal = |node: &NodeId| Some((*node, health.check_refusal(step, id, chain, *node)?));
             health.refusals = health.observation.nodes.iter().filter_map(find_refusal).collect();
             health.refusals.extend(evicted_node.map(|node| (node, "a model of higher priority needs it".into())));
-            health.check_progress(step, node_monitor, id, chain);
+            health.check_progress(step, id, chain);
             health.fault_time = health.is_faulty().then(|| health.fault_time.unwrap_or(step.now));
             health.has_exited_stage =
                 health.is_faulty() && (health.has_exited_stage || health.observation.has_exited_stage());
@@ -184,7 +184,7 @@ impl ChainMonitor {
         if self.chains.values().any(|health| !health.observation.is_linked) {
             let (members, state) = (step.members, step.next_state.clone());
             for id in members.keys().filter(|id| is_alive(members, id) && state.is_admitted(id)) {
-                node_monitor.request_report(step, *id, Timer::MaxReportAge.get_duration());
+                step.request_report(*id, Timer::MaxReportAge.get_duration());
             }
         }
     }
@@ -245,14 +245,13 @@ impl ChainHealth {
 
     /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
     /// exited has none.
-    fn list_routers(&self, step: &Step, node_monitor: &NodeMonitor) -> Vec<NodeId> {
+    fn list_routers(&self, step: &Step) -> Vec<NodeId> {
         let router_bits =
             self.history.streams.map_or(self.history.committed_router_bits, |streams| streams.router_bits);
         let has_exited =
             |node: &NodeId| self.observation.has_exited_stage() && self.observation.silent_nodes.contains(node);
         let is_awaited = |node: &NodeId| {
-            node_monitor.is_silent(step.now, node)
-                && self.history.arrivals.iter().any(|arrival| arrival.streams.routers.contains(node))
+            step.is_silent(node) && self.history.arrivals.iter().any(|arrival| arrival.streams.routers.contains(node))
         };
         let is_router = |node: &NodeId| router_bits & StreamSummary::compute_router_bit(*node) != 0 || is_awaited(node);
         let nodes = step.next_state.nodes.iter_rows().filter(|(_, record)| !record.is_removed).map(|(node, _)| node);
@@ -268,18 +267,12 @@ impl ChainHealth {
         silent.chain(ends).chain(self.refusals.clone()).collect()
     }
 
-    fn record_observation(
-        &mut self,
-        step: &mut Step,
-        node_monitor: &mut NodeMonitor,
-        status: &ChainStatus,
-        observation: Observation,
-    ) {
+    fn record_observation(&mut self, step: &mut Step, status: &ChainStatus, observation: Observation) {
         let (history, phase) = (&mut self.history, status.get_phase());
         let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
         if is_new_phase && phase == ChainPhase::Active {
-            observation.nodes.iter().for_each(|node| node_monitor.record_activation(step, *node));
+            observation.nodes.iter().for_each(|node| step.record_activation(*node));
         }
         if was_pending && is_new_phase && self.stream_epoch.is_some() {
             history.move_start_time = Some(step.now);
@@ -292,7 +285,7 @@ impl ChainHealth {
         }
         let is_outgoing = matches!(status.state, ChainState::Outgoing { .. });
         self.outgoing_time = is_outgoing.then(|| self.outgoing_time.unwrap_or(step.now));
-        self.return_time = observation.nodes.iter().filter_map(|node| node_monitor.find_return_time(node)).max();
+        self.return_time = observation.nodes.iter().filter_map(|node| step.find_return_time(node)).max();
         history.streams = observation.streams.or(history.streams);
         self.stream_epoch = match (status.state, history.streams) {
             (ChainState::Pending { stream_epoch, .. }, _) => stream_epoch,
@@ -300,7 +293,7 @@ impl ChainHealth {
             // No stage has told this leader, so it assumes that the chain is in use.
             (_, None) => Some(status.min_stream_epoch),
         };
-        history.arrivals.retain_mut(|arrival| arrival.advance_time(step, node_monitor, observation.is_linked));
+        history.arrivals.retain_mut(|arrival| arrival.advance_time(step, observation.is_linked));
         self.stream_epoch = history.arrivals.iter().map(|arrival| arrival.streams.epoch).chain(self.stream_epoch).min();
         self.observation = observation;
     }
@@ -315,14 +308,7 @@ impl ChainHealth {
     }
 
     /// Returns why `node` has given up its part, if it has. A node whose declarations do not explain why is excluded.
-    fn check_refusal(
-        &self,
-        step: &Step,
-        node_monitor: &mut NodeMonitor,
-        id: ChainId,
-        chain: &Chain,
-        node: NodeId,
-    ) -> Option<String> {
+    fn check_refusal(&self, step: &mut Step, id: ChainId, chain: &Chain, node: NodeId) -> Option<String> {
         let (observation, facts) = (&self.observation, step.find_facts(&node));
         // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
         let has_streams = self.history.phase == Some(ChainPhase::Draining)
@@ -342,17 +328,16 @@ impl ChainHealth {
         });
         if let Some(ChainReport::Refused { reason }) = observation.reports.get(&node) {
             if facts.is_some_and(|facts| supplies_only_replacement(&step.deployment, facts, chain)) {
-                node_monitor.readmit_node(node, id);
+                step.readmit_node(node, id);
             } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
-                node_monitor.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
+                step.exclude_node(node, Timer::RefusalExclusion, Some(id), reason.clone());
             }
             return Some(reason.clone());
         }
         if observation.is_linked {
-            node_monitor.readmit_node(node, id);
+            step.readmit_node(node, id);
         }
-        let is_stalled =
-            observation.is_interrupted && self.is_stalled(step.now, chain) && node_monitor.is_excluded(step, &node);
+        let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && step.is_excluded(&node);
         let removal = step.next_state.is_removed(&node).then_some("it was removed");
         // Its links may predate its firewall, but other nodes open a connection for each request.
         let is_blocked = chain.stages.first().is_some_and(|first| first.node == node)
@@ -361,7 +346,7 @@ impl ChainHealth {
         declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).or(firewall).map(str::to_owned)
     }
 
-    fn update_failed_hops(&mut self, step: &mut Step, node_monitor: &NodeMonitor, status: &ChainStatus) {
+    fn update_failed_hops(&mut self, step: &mut Step, status: &ChainStatus) {
         let Observation { reports, silent_nodes, hop_faults, .. } = &self.observation;
         let mut faults = hop_faults.clone();
         // A stage that cannot reach the leader cannot report the fault of its own hop.
@@ -371,7 +356,7 @@ impl ChainHealth {
         // A node drops the link to itself when its computation stalls, and then refuses the chain with that reason.
         faults.retain(|(from, to), _| from != to);
         let is_loading = |(_, next)| !matches!(reports.get(&next), None | Some(ChainReport::Loaded { .. }));
-        let failed_hops = self.history.hop_faults.update_faults(step, node_monitor, &faults, is_loading);
+        let failed_hops = self.history.hop_faults.update_faults(step, &faults, is_loading);
         for &(from, to) in failed_hops.keys().filter(|hop| !self.failed_hops.contains_key(hop)) {
             let [from_name, to_name] = [from, to].map(|node| step.next_state.get_node_name(&node));
             tracing::info!("the hop from {from_name} to {to_name} has failed");
@@ -381,7 +366,7 @@ impl ChainHealth {
     }
 
     /// Blames a stall on the nodes that are still fetching or loading, or else on the first stage.
-    fn check_progress(&mut self, step: &mut Step, node_monitor: &mut NodeMonitor, id: ChainId, chain: &Chain) {
+    fn check_progress(&mut self, step: &mut Step, id: ChainId, chain: &Chain) {
         let observation = &self.observation;
         let awaits_memory = observation.is_fetched() && observation.has_waiting_node();
         if observation.is_linked || awaits_memory || !observation.silent_nodes.is_empty() {
@@ -394,15 +379,15 @@ impl ChainHealth {
                 return self.history.progress_time = step.now;
             }
             for node in stalled {
-                node_monitor.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
+                step.exclude_node(*node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
                 if step.deployment.is_default() {
                     step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
                 }
             }
             // This attempt has outlasted their exclusions, and the next one should try other nodes first.
-            for node in node_monitor.list_failed_nodes(step, STALL_REASON) {
-                if !node_monitor.is_excluded(step, &node) && !observation.nodes.contains(&node) {
-                    node_monitor.exclude_node(step, node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
+            for node in step.list_failed_nodes(STALL_REASON) {
+                if !step.is_excluded(&node) && !observation.nodes.contains(&node) {
+                    step.exclude_node(node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! Assigns the draft model to what all deployments leave. This follows every other change of a step, so the entry that
 //! gives a drafter's memory to a chain also removes the drafter.
 
-use super::{Step, node_health::NodeMonitor, reservations::list_shard_sizes};
+use super::{Step, reservations::list_shard_sizes};
 use crate::{members::is_reachable, state::State};
 use layerpool_planner::{
     DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, list_weight_shards, plan_drafters,
@@ -12,27 +12,23 @@ pub(super) fn find_draft_model(state: &State) -> Option<&DraftModel> {
     Some(&state.get_model()?.get_current().draft.as_ref()?.model)
 }
 
-pub(super) fn update_drafters(step: &mut Step, node_monitor: &NodeMonitor) {
+pub(super) fn update_drafters(step: &mut Step) {
     let current = step.next_state.drafters.iter_rows().map(|(node, row)| (node, (**row).clone())).collect();
-    let assignments = plan_assignments(step, node_monitor, &current).unwrap_or_default();
+    let assignments = plan_assignments(step, &current).unwrap_or_default();
     for node in current.keys().filter(|node| !assignments.contains_key(node)) {
         step.next_state.drafters.remove_row(node);
     }
     assignments.into_iter().for_each(|(node, assignment)| step.next_state.drafters.insert_row(node, assignment));
 }
 
-fn plan_assignments(
-    step: &Step,
-    node_monitor: &NodeMonitor,
-    current: &DrafterAssignments,
-) -> Option<DrafterAssignments> {
+fn plan_assignments(step: &Step, current: &DrafterAssignments) -> Option<DrafterAssignments> {
     let (state, placement) = (&step.next_state, step.next_state.get_default_placement());
     let (draft, workload) = (find_draft_model(state)?, &*state.get_model()?.get_current().workload);
     let nodes = step.members.iter().filter(|(id, _)| state.is_admitted(id)).map(|(&id, member)| {
         let shards =
             list_shard_sizes(step.members, id, (draft.hash, &draft.profile), list_weight_shards(&draft.profile));
         let is_present = is_reachable(step.members, &id)
-            && !node_monitor.is_silent(step.now, &id)
+            && !step.is_silent(&id)
             && !matches!(member.facts.find_drafter_outcome(draft.hash), Some(DrafterOutcome::Failed(_)))
             && step.reservations.fits_disk((id, &member.facts), shards);
         (id, PoolNode::from_facts(&member.facts, draft.hash, is_present, (member.link.uplink, member.link.downlink)))

@@ -3,11 +3,7 @@
 //! The hop has failed if the fault outlasts a sign of life from that node. A node behind a saturated link shows such
 //! signs only now and then, so two are enough. A single one may come from a short return between two outages of the node.
 
-use super::{
-    Step,
-    node_health::{NodeMonitor, RunId},
-    timer::Timer,
-};
+use super::{Step, node_health::RunId, timer::Timer};
 use layerpool_membership::{MemberState, SMALL_CLUSTER_SIZE, swim::SLOW_MEMBER_FACTOR};
 use layerpool_planner::Hop;
 use layerpool_types::HopFault;
@@ -38,17 +34,15 @@ impl HopFaults {
     pub fn update_faults(
         &mut self,
         step: &Step,
-        node_monitor: &NodeMonitor,
         faults: &BTreeMap<Hop, HopFault>,
         is_loading: impl Fn(Hop) -> bool,
     ) -> BTreeMap<Hop, Duration> {
         let (now, factor) = (step.now, step.next_state.get_timeout_factor());
         // A firewall refuses connections too, but its node answers the leader.
-        let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && node_monitor.is_silent(now, &hop.1);
+        let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && step.is_silent(&hop.1);
         // A restart can be too quick to leave a ping unanswered.
         let is_restarting = |hop: &Hop, record: &FaultRecord| {
-            record.run_id.map(|(start_id, _)| start_id)
-                != node_monitor.find_run_id(&hop.1).map(|(start_id, _)| start_id)
+            record.run_id.map(|(start_id, _)| start_id) != step.find_run_id(&hop.1).map(|(start_id, _)| start_id)
                 || step.members.get(&hop.1).is_some_and(|member| member.facts.is_terminating)
         };
         self.records.retain(|hop, record| {
@@ -60,17 +54,17 @@ impl HopFaults {
         for (&hop, &fault) in faults {
             let is_open = matches!(fault, HopFault::Degraded | HopFault::Unstable);
             let record = self.records.entry(hop).or_insert(FaultRecord {
-                run_id: node_monitor.find_run_id(&hop.1),
+                run_id: step.find_run_id(&hop.1),
                 start_time: now,
                 report_time: now,
                 alive_time: None,
                 closure_time: None,
             });
             // Only the node can tell a suspension from a saturated link. Its earlier signs of life then prove nothing.
-            if std::mem::replace(&mut record.run_id, node_monitor.find_run_id(&hop.1)) != record.run_id {
+            if std::mem::replace(&mut record.run_id, step.find_run_id(&hop.1)) != record.run_id {
                 record.alive_time = None;
             }
-            let has_reported_since = |time| node_monitor.has_reported_since(&hop.1, time);
+            let has_reported_since = |time| step.has_reported_since(&hop.1, time);
             let is_silent_for = |duration| !has_reported_since(now.saturating_sub(duration));
             let is_alive = step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
             let is_absent = !is_open && !is_alive && is_silent_for(Timer::GossipSuspicionDelay * factor);

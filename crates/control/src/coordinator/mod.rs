@@ -92,16 +92,17 @@ struct Step<'a> {
     /// The deployment that is being reconciled. Its placement then replaces the one in `next_state`.
     deployment: Deployment,
     reservations: Reservations,
+    node_monitor: NodeMonitor,
     outbox: &'a mut Outbox,
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
     /// The time since `start_ms` on the cluster clock.
     fn get_age(&self, start_ms: u64) -> Duration {
         Duration::from_millis(self.clock_ms.saturating_sub(start_ms))
     }
 
-    fn find_facts(&self, node: &NodeId) -> Option<&NodeFacts> {
+    fn find_facts(&self, node: &NodeId) -> Option<&'a NodeFacts> {
         self.members.get(node).map(|member| &*member.facts)
     }
 
@@ -264,8 +265,18 @@ impl Coordinator {
         let mut outbox = std::mem::take(&mut consensus.outbox);
         let (next_state, deployment) = (State::clone(&committed), Deployment::default());
         let reservations = std::mem::take(&mut self.reservations).start_step();
-        let mut step =
-            Step { now, clock_ms, unix_seconds, members, next_state, deployment, reservations, outbox: &mut outbox };
+        let node_monitor = std::mem::take(&mut self.node_monitor);
+        let mut step = Step {
+            now,
+            clock_ms,
+            unix_seconds,
+            members,
+            next_state,
+            deployment,
+            reservations,
+            node_monitor,
+            outbox: &mut outbox,
+        };
 
         let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
         self.merges.apply_changes(&mut step, &mut self.random);
@@ -279,12 +290,12 @@ impl Coordinator {
                 .any(|each| each.planning.is_preparing_change() || each.chain_monitor.awaits_streams(now));
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
-        self.node_monitor.update_nodes(&mut step);
+        step.update_node_healths();
         self.reconcile_deployments(&mut step, effects);
-        drafters::update_drafters(&mut step, &self.node_monitor);
+        drafters::update_drafters(&mut step);
 
         let mut next_state = step.next_state;
-        self.reservations = step.reservations;
+        (self.reservations, self.node_monitor) = (step.reservations, step.node_monitor);
         self.reported_versions.is_recovery |= std::mem::take(&mut consensus.is_recovering);
         self.reported_versions.update_retired_chains(&committed, &mut next_state);
         consensus.outbox = outbox;
@@ -323,17 +334,17 @@ impl Coordinator {
                     Controller { chain_monitor: ChainMonitor::default(), planning }
                 });
             validation::remove_invalid_chains(&mut step.deployment);
-            chain_monitor.update_chains(step, &mut self.node_monitor, &self.paths);
+            chain_monitor.update_chains(step, &self.paths);
             let recovered_ids = transition::record_observations(step, chain_monitor, raises_stream_epochs);
-            standby::activate_standbys(step, &self.node_monitor, chain_monitor, &planning.hops);
+            standby::activate_standbys(step, chain_monitor, &planning.hops);
             transition::reconcile_chains(step, chain_monitor, &recovered_ids);
             if step.deployment.is_default() {
                 self.slowdowns.update_nodes(step, chain_monitor);
                 self.demand.update_demand(step, chain_monitor);
             }
-            self.paths.update_paths(step, &mut self.node_monitor, chain_monitor, &mut effects.path_checks);
-            planning.advance_planning(step, &mut self.node_monitor, chain_monitor, &self.paths, effects);
-            chain_monitor.record_moving_streams(step, &mut self.node_monitor);
+            self.paths.update_paths(step, chain_monitor, &mut effects.path_checks);
+            planning.advance_planning(step, chain_monitor, &self.paths, effects);
+            chain_monitor.record_moving_streams(step);
             if has_other_models {
                 reservations::reserve_deployment(step, chain_monitor);
             }
@@ -384,8 +395,8 @@ impl Coordinator {
             match step.next_state.nodes.get_row(id) {
                 Some(record) if record.name == *name => continue,
                 Some(_) => step.next_state.nodes.update_row(*id, |record| record.name = name.clone()),
-                None if !self.node_monitor.has_reported(id) => {
-                    self.node_monitor.request_report(step, *id, Duration::MAX);
+                None if !step.has_reported(id) => {
+                    step.request_report(*id, Duration::MAX);
                     continue;
                 }
                 None => {

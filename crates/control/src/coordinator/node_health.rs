@@ -129,137 +129,157 @@ impl NodeMonitor {
         self.nodes.entry(id).and_modify(|node| node.has_refused_connection = true);
     }
 
-    pub fn has_recent_suspension(&self, now: Duration, id: &NodeId) -> bool {
-        self.nodes
-            .get(id)
-            .and_then(|node| node.suspension_time)
-            .is_some_and(|time| now < time + Timer::SuspensionPeriod)
-    }
-
-    pub fn has_refused_connection(&self, id: &NodeId) -> bool {
-        self.nodes.get(id).is_some_and(|node| node.has_refused_connection)
-    }
-
-    /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
-    /// A resume clears it.
-    pub fn update_nodes(&mut self, step: &mut Step) {
-        for (id, member) in step.members.iter() {
-            let node = self.nodes.entry(*id).or_default();
-            let live_start_id = is_alive(step.members, id).then_some(member.start_id);
-            let availability = member.facts.availability;
-            let was_stopping = matches!(node.availability, Availability::Paused | Availability::Draining);
-            // After a cold start, gossip may list a node's previous process, which never reported to this leader.
-            let was_running = node.live_start_id.is_some() && node.contact.is_some();
-            let has_failed = was_running && node.live_start_id != live_start_id && !was_stopping;
-            if has_failed || availability == Availability::MemoryPressure && node.availability != availability {
-                step.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
-            }
-            let resume_id = (member.start_id, member.facts.resume_count);
-            let has_resumed =
-                node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0;
-            if has_resumed {
-                step.update_policy(|policy, _| policy.clear_penalties(*id));
-            }
-            (node.live_start_id, node.availability) = (live_start_id, availability);
-            let declaration = get_declaration(&member.facts);
-            // A node's refusal during a short pause can precede its gossip, which then shows only the resume.
-            node.exclusions
-                .retain(|_, each| step.now < each.end_time && each.declaration == declaration && !has_resumed);
-        }
-        for (id, node) in &mut self.nodes {
-            let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
-            let is_silent = ping.has_timed_out(step.now, Timer::PingTimeout);
-            // A node that gossip has given up on reports by itself when it returns.
-            if !is_silent || node.live_start_id.is_some() {
-                step.outbox.send_message(*id, Message::Ping);
-                let interval = if is_silent { Timer::SilentPingInterval } else { Timer::PingInterval };
-                ping.retry_due = step.now + interval * ping.timeout_factor;
-            }
-        }
-    }
-
-    /// Pings `id` unless its last report is at most `max_age` old.
-    pub fn request_report(&mut self, step: &mut Step, id: NodeId, max_age: Duration) {
-        let node = self.nodes.entry(id).or_default();
-        if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| step.now - contact.time > max_age) {
-            let timeout_factor = step.next_state.get_timeout_factor();
-            node.ping = Some(Ping {
-                start_time: step.now,
-                retry_due: step.now + Timer::PingInterval * timeout_factor,
-                timeout_factor,
-            });
-            step.outbox.send_message(id, Message::Ping);
-        }
-    }
-
-    /// Gives `id` no layers for `duration`, or until it declares other budgets or `chain` links.
-    pub fn exclude_node(&mut self, step: &Step, id: NodeId, duration: Timer, chain: Option<ChainId>, reason: String) {
-        if let Some(member) = step.members.get(&id) {
-            let (end_time, declaration) = (step.now + duration, get_declaration(&member.facts));
-            let exclusion = Exclusion { end_time, declaration, chain, reason };
-            self.nodes.entry(id).or_default().exclusions.insert(step.deployment.id, exclusion);
-        }
-    }
-
-    pub fn readmit_node(&mut self, id: NodeId, linked_chain: ChainId) {
-        self.nodes.entry(id).or_default().exclusions.retain(|_, exclusion| exclusion.chain != Some(linked_chain));
-    }
-
-    /// The reason for each excluded node.
-    pub fn list_exclusions(&self, step: &Step) -> BTreeMap<NodeId, String> {
-        self.nodes
-            .iter()
-            .filter_map(|(id, node)| Some((*id, node.exclusions.get(&step.deployment.id)?.reason.clone())))
-            .collect()
-    }
-
-    /// The first failure delays nothing, and each further one doubles the delay.
-    pub fn record_failed_plan(&mut self, step: &Step, id: NodeId, reason: String) {
-        let backoffs = &mut self.nodes.entry(id).or_default().backoffs;
-        let (failure_count, delay) = backoffs.get(&step.deployment.id).map_or((1, Duration::ZERO), |backoff| {
-            (backoff.failure_count + 1, Timer::MaxBackoff.get_duration().min(2 * backoff.delay + Timer::MinBackoff))
-        });
-        backoffs.insert(step.deployment.id, Backoff { failure_count, delay, reason, failure_time: step.now });
-    }
-
-    /// The nodes on which a plan last failed for `reason`, and none has activated since.
-    pub fn list_failed_nodes(&self, step: &Step, reason: &str) -> Vec<NodeId> {
-        let has_failed =
-            |node: &NodeHealth| node.backoffs.get(&step.deployment.id).is_some_and(|last| last.reason == reason);
-        self.nodes.iter().filter(|(_, node)| has_failed(node)).map(|(id, _)| *id).collect()
-    }
-
-    pub fn record_activation(&mut self, step: &Step, id: NodeId) {
-        self.nodes.entry(id).or_default().backoffs.remove(&step.deployment.id);
-    }
-
-    /// Present while no plan may name `id`.
-    pub fn find_backoff(&self, step: &Step, id: &NodeId) -> Option<&Backoff> {
-        self.nodes.get(id)?.backoffs.get(&step.deployment.id).filter(|last| step.now < last.failure_time + last.delay)
-    }
-
     pub fn is_busy(&self, now: Duration) -> bool {
         self.nodes
             .values()
             .any(|node| node.ping.as_ref().is_some_and(|ping| !ping.has_timed_out(now, Timer::PingTimeout)))
     }
+}
 
-    pub fn is_silent(&self, now: Duration, id: &NodeId) -> bool {
-        self.has_missed_pings(now, id, Timer::PingTimeout)
+impl Step<'_> {
+    pub fn has_recent_suspension(&self, id: &NodeId) -> bool {
+        self.node_monitor
+            .nodes
+            .get(id)
+            .and_then(|node| node.suspension_time)
+            .is_some_and(|time| self.now < time + Timer::SuspensionPeriod)
+    }
+
+    pub fn has_refused_connection(&self, id: &NodeId) -> bool {
+        self.node_monitor.nodes.get(id).is_some_and(|node| node.has_refused_connection)
+    }
+
+    /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
+    /// A resume clears it.
+    pub fn update_node_healths(&mut self) {
+        for (id, member) in self.members.iter() {
+            let node = self.node_monitor.nodes.entry(*id).or_default();
+            let live_start_id = is_alive(self.members, id).then_some(member.start_id);
+            let availability = member.facts.availability;
+            let was_stopping = matches!(node.availability, Availability::Paused | Availability::Draining);
+            // After a cold start, gossip may list a node's previous process, which never reported to this leader.
+            let was_running = node.live_start_id.is_some() && node.contact.is_some();
+            let has_failed = was_running && node.live_start_id != live_start_id && !was_stopping;
+            let has_failed =
+                has_failed || availability == Availability::MemoryPressure && node.availability != availability;
+            let resume_id = (member.start_id, member.facts.resume_count);
+            let has_resumed =
+                node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0;
+            (node.live_start_id, node.availability) = (live_start_id, availability);
+            let declaration = get_declaration(&member.facts);
+            // A node's refusal during a short pause can precede its gossip, which then shows only the resume.
+            node.exclusions
+                .retain(|_, each| self.now < each.end_time && each.declaration == declaration && !has_resumed);
+            if has_failed {
+                self.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
+            }
+            if has_resumed {
+                self.update_policy(|policy, _| policy.clear_penalties(*id));
+            }
+        }
+        for (id, node) in &mut self.node_monitor.nodes {
+            let Some(ping) = node.ping.as_mut().filter(|ping| self.now >= ping.retry_due) else { continue };
+            let is_silent = ping.has_timed_out(self.now, Timer::PingTimeout);
+            // A node that gossip has given up on reports by itself when it returns.
+            if !is_silent || node.live_start_id.is_some() {
+                self.outbox.send_message(*id, Message::Ping);
+                let interval = if is_silent { Timer::SilentPingInterval } else { Timer::PingInterval };
+                ping.retry_due = self.now + interval * ping.timeout_factor;
+            }
+        }
+    }
+
+    /// Pings `id` unless its last report is at most `max_age` old.
+    pub fn request_report(&mut self, id: NodeId, max_age: Duration) {
+        let node = self.node_monitor.nodes.entry(id).or_default();
+        if node.ping.is_none() && node.contact.as_ref().is_none_or(|contact| self.now - contact.time > max_age) {
+            let timeout_factor = self.next_state.get_timeout_factor();
+            node.ping = Some(Ping {
+                start_time: self.now,
+                retry_due: self.now + Timer::PingInterval * timeout_factor,
+                timeout_factor,
+            });
+            self.outbox.send_message(id, Message::Ping);
+        }
+    }
+
+    /// Gives `id` no layers for `duration`, or until it declares other budgets or `chain` links.
+    pub fn exclude_node(&mut self, id: NodeId, duration: Timer, chain: Option<ChainId>, reason: String) {
+        if let Some(member) = self.members.get(&id) {
+            let (end_time, declaration) = (self.now + duration, get_declaration(&member.facts));
+            let exclusion = Exclusion { end_time, declaration, chain, reason };
+            self.node_monitor.nodes.entry(id).or_default().exclusions.insert(self.deployment.id, exclusion);
+        }
+    }
+
+    pub fn readmit_node(&mut self, id: NodeId, linked_chain: ChainId) {
+        self.node_monitor
+            .nodes
+            .entry(id)
+            .or_default()
+            .exclusions
+            .retain(|_, exclusion| exclusion.chain != Some(linked_chain));
+    }
+
+    /// The reason for each excluded node.
+    pub fn list_exclusions(&self) -> BTreeMap<NodeId, String> {
+        self.node_monitor
+            .nodes
+            .iter()
+            .filter_map(|(id, node)| Some((*id, node.exclusions.get(&self.deployment.id)?.reason.clone())))
+            .collect()
+    }
+
+    /// The first failure delays nothing, and each further one doubles the delay.
+    pub fn record_failed_plan(&mut self, id: NodeId, reason: String) {
+        let backoffs = &mut self.node_monitor.nodes.entry(id).or_default().backoffs;
+        let (failure_count, delay) = backoffs.get(&self.deployment.id).map_or((1, Duration::ZERO), |backoff| {
+            (backoff.failure_count + 1, Timer::MaxBackoff.get_duration().min(2 * backoff.delay + Timer::MinBackoff))
+        });
+        backoffs.insert(self.deployment.id, Backoff { failure_count, delay, reason, failure_time: self.now });
+    }
+
+    /// The nodes on which a plan last failed for `reason`, and none has activated since.
+    pub fn list_failed_nodes(&self, reason: &str) -> Vec<NodeId> {
+        let has_failed =
+            |node: &NodeHealth| node.backoffs.get(&self.deployment.id).is_some_and(|last| last.reason == reason);
+        self.node_monitor.nodes.iter().filter(|(_, node)| has_failed(node)).map(|(id, _)| *id).collect()
+    }
+
+    pub fn record_activation(&mut self, id: NodeId) {
+        self.node_monitor.nodes.entry(id).or_default().backoffs.remove(&self.deployment.id);
+    }
+
+    /// Present while no plan may name `id`.
+    pub fn find_backoff(&self, id: &NodeId) -> Option<&Backoff> {
+        self.node_monitor
+            .nodes
+            .get(id)?
+            .backoffs
+            .get(&self.deployment.id)
+            .filter(|last| self.now < last.failure_time + last.delay)
+    }
+
+    pub fn is_silent(&self, id: &NodeId) -> bool {
+        self.has_missed_pings(id, Timer::PingTimeout)
     }
 
     /// Whether `id` has left pings unanswered for `timeout`.
-    pub fn has_missed_pings(&self, now: Duration, id: &NodeId, timeout: Timer) -> bool {
-        self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| ping.has_timed_out(now, timeout))
+    pub fn has_missed_pings(&self, id: &NodeId, timeout: Timer) -> bool {
+        self.node_monitor
+            .nodes
+            .get(id)
+            .and_then(|node| node.ping.as_ref())
+            .is_some_and(|ping| ping.has_timed_out(self.now, timeout))
     }
 
-    pub fn is_excluded(&self, step: &Step, id: &NodeId) -> bool {
-        self.nodes.get(id).is_some_and(|node| node.exclusions.contains_key(&step.deployment.id))
+    pub fn is_excluded(&self, id: &NodeId) -> bool {
+        self.node_monitor.nodes.get(id).is_some_and(|node| node.exclusions.contains_key(&self.deployment.id))
     }
 
     /// Whether `id` has reported at any time in this leader's term.
     pub fn has_reported(&self, id: &NodeId) -> bool {
-        self.nodes.get(id).is_some_and(|node| node.contact.is_some())
+        self.node_monitor.nodes.get(id).is_some_and(|node| node.contact.is_some())
     }
 
     pub fn has_reported_since(&self, id: &NodeId, time: Duration) -> bool {
@@ -267,21 +287,21 @@ impl NodeMonitor {
     }
 
     pub fn find_report_time(&self, id: &NodeId) -> Option<Duration> {
-        Some(self.nodes.get(id)?.contact.as_ref()?.time)
+        Some(self.node_monitor.nodes.get(id)?.contact.as_ref()?.time)
     }
 
     pub fn find_return_time(&self, id: &NodeId) -> Option<Duration> {
-        self.nodes.get(id)?.return_time
+        self.node_monitor.nodes.get(id)?.return_time
     }
 
     /// Of the latest report of `id`.
     pub fn find_run_id(&self, id: &NodeId) -> Option<RunId> {
-        self.nodes.get(id)?.contact.as_ref().map(|contact| (contact.start_id, contact.suspension_count))
+        self.node_monitor.nodes.get(id)?.contact.as_ref().map(|contact| (contact.start_id, contact.suspension_count))
     }
 
     /// The latest report of `id`, unless the node has fallen silent since.
-    pub fn get_report(&self, now: Duration, id: &NodeId) -> Option<&WorkerReport> {
-        let contact = self.nodes.get(id)?.contact.as_ref()?;
-        (!self.is_silent(now, id)).then_some(&contact.report)
+    pub fn get_report(&self, id: &NodeId) -> Option<&WorkerReport> {
+        let contact = self.node_monitor.nodes.get(id)?.contact.as_ref()?;
+        (!self.is_silent(id)).then_some(&contact.report)
     }
 }

@@ -1,6 +1,6 @@
 //! What the latest reports of a chain's stages say. An observation has no history, and blames nobody.
 
-use super::{Step, node_health::NodeMonitor, paths::Paths, timer::Timer};
+use super::{Step, paths::Paths, timer::Timer};
 use crate::chain_status::ChainStatus;
 use layerpool_planner::{Hop, list_hops};
 use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, HopFault, NodeId, StreamSummary};
@@ -25,15 +25,9 @@ pub(super) struct Observation {
 }
 
 impl Observation {
-    pub fn from_reports(
-        step: &Step,
-        node_monitor: &NodeMonitor,
-        paths: &Paths,
-        (id, chain, status): (ChainId, &Chain, &ChainStatus),
-    ) -> Self {
-        let now = step.now;
+    pub fn from_reports(step: &Step, paths: &Paths, (id, chain, status): (ChainId, &Chain, &ChainStatus)) -> Self {
         let nodes = BTreeSet::from_iter(chain.stages.iter().map(|stage| stage.node));
-        let find_report = |node: &NodeId| Some((*node, node_monitor.get_report(now, node)?.get(&id)?.clone()));
+        let find_report = |node: &NodeId| Some((*node, step.get_report(node)?.get(&id)?.clone()));
         let reports = BTreeMap::from_iter(nodes.iter().filter_map(find_report));
         let is_loaded = |node| matches!(reports.get(node), Some(ChainReport::Loaded { .. }));
         let mut hop_faults = BTreeMap::from_iter(reports.iter().filter_map(|(node, report)| match *report {
@@ -43,8 +37,7 @@ impl Observation {
             _ => None,
         }));
         hop_faults.retain(|(from, to), fault| {
-            *fault != HopFault::Unstable
-                || ![from, to].into_iter().any(|node| node_monitor.has_recent_suspension(now, node))
+            *fault != HopFault::Unstable || ![from, to].into_iter().any(|node| step.has_recent_suspension(node))
         });
         // The links of a chain that has loaded are better evidence than checks of their paths.
         if status.is_pending() && !nodes.iter().all(is_loaded) {
@@ -53,19 +46,18 @@ impl Observation {
         }
         let is_linked = |report: &ChainReport| matches!(report, ChainReport::Loaded { is_linked: true, .. });
         let first_report = chain.stages.first().and_then(|stage| reports.get(&stage.node));
-        let mut silent_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| node_monitor.is_silent(now, node)));
+        let mut silent_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| step.is_silent(node)));
         // No other stage can report the exit of a chain's only node. A firewall refuses too, but its node answers.
-        let exited_nodes =
-            silent_nodes.iter().filter(|node| nodes.len() == 1 && node_monitor.has_refused_connection(node));
+        let exited_nodes = silent_nodes.iter().filter(|node| nodes.len() == 1 && step.has_refused_connection(node));
         hop_faults.extend(exited_nodes.map(|node| ((*node, *node), HopFault::Closed)));
         // A stage that only the leader cannot reach interrupts nothing while the others see heartbeats pass through it.
         let is_interrupted = hop_faults.values().any(|fault| *fault != HopFault::Unstable || status.is_pending())
             || first_report.is_some_and(|report| !is_linked(report))
-            || nodes.iter().any(|node| node_monitor.get_report(now, node).is_some() && !is_loaded(node))
+            || nodes.iter().any(|node| step.get_report(node).is_some() && !is_loaded(node))
             || nodes.iter().any(|node| step.next_state.is_removed(node))
             || !silent_nodes.is_empty() && !reports.values().any(is_linked);
         silent_nodes.retain(|node| match status.is_pending() {
-            true => node_monitor.has_missed_pings(now, node, Timer::PendingPingTimeout),
+            true => step.has_missed_pings(node, Timer::PendingPingTimeout),
             false => is_interrupted,
         });
         let streams = chain.stages.iter().find_map(|stage| match reports.get(&stage.node)? {
@@ -78,17 +70,17 @@ impl Observation {
     }
 
     /// Pings the nodes whose reports are too old for the chain's condition.
-    pub fn request_reports(&self, step: &mut Step, node_monitor: &mut NodeMonitor, phase: ChainPhase) {
+    pub fn request_reports(&self, step: &mut Step, phase: ChainPhase) {
         for node in &self.nodes {
             let is_unreachable = self.hop_faults.keys().any(|(_, next)| next == node);
             let max_age = match (is_unreachable, phase == ChainPhase::Active && self.is_interrupted) {
-                _ if node_monitor.has_refused_connection(node) => Timer::UnreachableReportAge,
+                _ if step.has_refused_connection(node) => Timer::UnreachableReportAge,
                 // A stage that is known to be fetching or loading is expected to be unreachable.
                 (true, _) if self.is_loaded(node) => Timer::UnreachableReportAge,
                 (true, _) | (_, true) => Timer::InterruptedReportAge,
                 _ => Timer::MaxReportAge,
             };
-            node_monitor.request_report(step, *node, max_age.get_duration());
+            step.request_report(*node, max_age.get_duration());
         }
     }
 

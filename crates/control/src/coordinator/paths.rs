@@ -2,7 +2,7 @@
 //!
 //! One failed path does not show which end is at fault, so the other paths of both ends are checked before a repair.
 
-use super::{Step, chain_health::ChainMonitor, node_health::NodeMonitor, timer::Timer};
+use super::{Step, chain_health::ChainMonitor, timer::Timer};
 use crate::{members::is_alive, state::State};
 use layerpool_membership::{HopError, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_planner::{Hop, list_hops};
@@ -115,25 +115,18 @@ impl Paths {
     }
 
     /// Whether a plan that names `node` should wait for checks of its paths. One with a silent end can only time out.
-    pub fn is_suspect(&self, now: Duration, node_monitor: &NodeMonitor, node: NodeId) -> bool {
-        let is_conclusive =
-            |ends: [NodeId; 2]| ends.contains(&node) && !ends.iter().any(|end| node_monitor.is_silent(now, end));
-        self.suspicion_times.get(&node).is_some_and(|time| now < *time + Timer::SuspectCheckTimeout)
+    pub fn is_suspect(&self, step: &Step, node: NodeId) -> bool {
+        let is_conclusive = |ends: [NodeId; 2]| ends.contains(&node) && !ends.iter().any(|end| step.is_silent(end));
+        self.suspicion_times.get(&node).is_some_and(|time| step.now < *time + Timer::SuspectCheckTimeout)
             && self.running.iter().any(|&hop| is_conclusive(hop.into()))
     }
 
     /// Takes over what the committed chains show, publishes the failed paths, and adds the due checks to `started`.
-    pub fn update_paths(
-        &mut self,
-        step: &mut Step,
-        node_monitor: &mut NodeMonitor,
-        chain_monitor: &ChainMonitor,
-        started: &mut Vec<Hop>,
-    ) {
-        self.review_chains(step, node_monitor, chain_monitor);
-        self.review_deaths(step, node_monitor);
+    pub fn update_paths(&mut self, step: &mut Step, chain_monitor: &ChainMonitor, started: &mut Vec<Hop>) {
+        self.review_chains(step, chain_monitor);
+        self.review_deaths(step);
         self.review_restarts(step);
-        self.schedule_suspect_checks(step, node_monitor);
+        self.schedule_suspect_checks(step);
         for (key, path) in self.paths.iter_mut().filter(|(_, path)| step.now >= path.check_due) {
             if self.running.len() < MAX_RUNNING_CHECK_COUNT && self.running.insert(*key) {
                 path.check_due = step.now + Timer::PathCheckInterval;
@@ -144,8 +137,7 @@ impl Paths {
         self.list_failed_hops().for_each(|(node, _)| *failure_counts.entry(node).or_default() += 1);
         for (node, count) in failure_counts {
             if count >= MAX_FAILED_PATH_COUNT {
-                node_monitor.exclude_node(
-                    step,
+                step.exclude_node(
                     node,
                     Timer::PathCheckInterval,
                     None,
@@ -153,22 +145,21 @@ impl Paths {
                 );
             }
         }
-        self.publish_failed_paths(step, node_monitor);
+        self.publish_failed_paths(step);
     }
 
     /// The paths of a node that has just stopped fail too. So a failure is published once both ends have reported or
     /// passed a check since, or once gossip has had the time to notice a stop.
-    fn publish_failed_paths(&mut self, step: &mut Step, node_monitor: &NodeMonitor) {
+    fn publish_failed_paths(&mut self, step: &mut Step) {
         let is_running = |id: &NodeId| {
             self.return_times.contains_key(id)
                 || step.members.get(id).is_some_and(|member| member.state == MemberState::Alive)
         };
         let failed_paths = self.paths.values_mut().filter(|path| path.failure_count > 0).filter_map(|path| {
             let (ends, failure_time) = ([path.hop.0, path.hop.1], *path.failure_time.get_or_insert(step.now));
-            let is_confirmed = ends
-                .iter()
-                .all(|id| path.checked_ends.contains(id) || node_monitor.has_reported_since(id, failure_time))
-                || step.now >= failure_time + Timer::PathCheckInterval;
+            let is_confirmed =
+                ends.iter().all(|id| path.checked_ends.contains(id) || step.has_reported_since(id, failure_time))
+                    || step.now >= failure_time + Timer::PathCheckInterval;
             let is_published = step.next_state.list_failed_paths().any(|hop| hop == path.hop);
             (is_published || is_confirmed && ends.iter().all(is_running)).then_some(path.hop)
         });
@@ -176,12 +167,12 @@ impl Paths {
         step.next_state.failed_paths.insert_row((), published);
     }
 
-    fn review_chains(&mut self, step: &Step, node_monitor: &NodeMonitor, chain_monitor: &ChainMonitor) {
+    fn review_chains(&mut self, step: &Step, chain_monitor: &ChainMonitor) {
         for (id, chain, status) in step.deployment.list_chains() {
             let Some(health) = chain_monitor.get_health(&id) else { continue };
             health.failed_hops.keys().for_each(|hop| self.record_failure(step.now, *hop));
             self.new_suspects.extend(health.failed_hops.keys().flat_map(|&(from, to)| [from, to]));
-            self.new_suspects.extend(health.refusals.keys().filter(|node| node_monitor.is_excluded(step, node)));
+            self.new_suspects.extend(health.refusals.keys().filter(|node| step.is_excluded(node)));
             for hop in list_hops(&chain.stages) {
                 if health.observation.is_linked && !health.failed_hops.contains_key(&hop) {
                     self.paths.remove(&sort_hop(hop));
@@ -194,7 +185,7 @@ impl Paths {
     }
 
     /// A process that was wrongly declared dead, or a spare that only the leader does not hear, may be behind a failed path.
-    fn review_deaths(&mut self, step: &Step, node_monitor: &NodeMonitor) {
+    fn review_deaths(&mut self, step: &Step) {
         self.return_times.retain(|_, time| step.now < *time + Timer::FlappingPeriod);
         for (id, member) in step.members.iter().filter(|_| step.members.len() <= SMALL_CLUSTER_SIZE) {
             if member.state == MemberState::Dead {
@@ -205,7 +196,7 @@ impl Paths {
                 self.new_suspects.insert(*id);
                 self.return_times.insert(*id, step.now);
             } else if member.state == MemberState::Alive
-                && node_monitor.has_missed_pings(step.now, id, Timer::GossipSuspicionDelay)
+                && step.has_missed_pings(id, Timer::GossipSuspicionDelay)
                 && step
                     .next_state
                     .iter_all_chains()
@@ -234,12 +225,11 @@ impl Paths {
         }
     }
 
-    fn schedule_suspect_checks(&mut self, step: &Step, node_monitor: &NodeMonitor) {
+    fn schedule_suspect_checks(&mut self, step: &Step) {
         self.suspicion_times.retain(|_, time| step.now < *time + Timer::SuspectCheckInterval);
         for node in std::mem::take(&mut self.new_suspects) {
             if *self.suspicion_times.entry(node).or_insert(step.now) == step.now {
-                let is_peer =
-                    |id: &&NodeId| **id != node && is_alive(step.members, id) && !node_monitor.is_silent(step.now, id);
+                let is_peer = |id: &&NodeId| **id != node && is_alive(step.members, id) && !step.is_silent(id);
                 for peer in step.members.keys().filter(is_peer).take(CHECKED_PEER_COUNT) {
                     let path = self.schedule_check((*peer, node), step.now);
                     if path.failure_count == 0 {

@@ -7,7 +7,6 @@ use super::{
     grace::{RepairCost, compute_remaining_grace},
     hops::Hops,
     job::{PlanJob, PlanResult, Planners, PoolReport, Proposal, Task, TaskKind},
-    node_health::NodeMonitor,
     paths::Paths,
     preconditions::Preconditions,
     succession::{
@@ -170,12 +169,11 @@ impl Planning {
     pub fn advance_planning(
         &mut self,
         step: &mut Step,
-        node_monitor: &mut NodeMonitor,
         chain_monitor: &ChainMonitor,
         paths: &Paths,
         effects: &mut Effects,
     ) {
-        self.update_inputs(step, node_monitor, chain_monitor);
+        self.update_inputs(step, chain_monitor);
         if std::mem::take(&mut self.has_panicked) {
             step.deployment
                 .update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
@@ -193,11 +191,11 @@ impl Planning {
             .take()
             .and_then(|proposal| proposal.drop_outdated_changes(&step.deployment, &self.inputs.preconditions))
         {
-            self.review_proposal(step, (node_monitor, paths), chain_monitor, proposal, &mut effects.plan_jobs);
+            self.review_proposal(step, paths, chain_monitor, proposal, &mut effects.plan_jobs);
         }
         for candidate in &mut self.candidates {
             candidate.request_replies(step);
-            let mut accepted = candidate.take_accepted(step, node_monitor);
+            let mut accepted = candidate.take_accepted(step);
             // Another deployment may have taken the memory since the decision.
             let fits =
                 |layout: &ChainLayout| step.fits_reservations(&layout.clone().into_chain(0, &candidate.workload));
@@ -213,7 +211,7 @@ impl Planning {
             self.decision_due = Duration::ZERO;
         }
         if step.deployment.chains.has_changes() {
-            self.update_inputs(step, node_monitor, chain_monitor);
+            self.update_inputs(step, chain_monitor);
         }
         if let Some(pool_report) = self.pool_report.take() {
             self.apply_pool_report(step, chain_monitor, pool_report);
@@ -221,13 +219,13 @@ impl Planning {
         if !self.inputs.preconditions.workloads.is_empty()
             && self.candidates.iter().all(|candidate| candidate.is_independent)
         {
-            self.start_jobs(step, (node_monitor, paths), chain_monitor, &mut effects.plan_jobs);
+            self.start_jobs(step, paths, chain_monitor, &mut effects.plan_jobs);
         }
         self.hops.publish_links(&mut step.deployment);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
-    fn update_inputs(&mut self, step: &Step, node_monitor: &NodeMonitor, chain_monitor: &ChainMonitor) {
+    fn update_inputs(&mut self, step: &Step, chain_monitor: &ChainMonitor) {
         let state = &step.next_state;
         let mut inputs = PlanningInputs {
             preconditions: Preconditions::from_monitor(step, chain_monitor),
@@ -240,11 +238,7 @@ impl Planning {
             inputs.is_loading |= status.is_pending();
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
-        let is_usable = |id: &NodeId| {
-            is_reachable(step.members, id)
-                && !node_monitor.is_silent(step.now, id)
-                && !node_monitor.is_excluded(step, id)
-        };
+        let is_usable = |id: &NodeId| is_reachable(step.members, id) && !step.is_silent(id) && !step.is_excluded(id);
         if !inputs.preconditions.served_chains.is_empty() {
             inputs.unusable_nodes.extend(working_nodes.iter().filter(|id| !is_usable(id)));
         }
@@ -315,16 +309,10 @@ impl Planning {
         }
     }
 
-    fn start_jobs(
-        &mut self,
-        step: &Step,
-        (node_monitor, paths): (&NodeMonitor, &Paths),
-        chain_monitor: &ChainMonitor,
-        jobs: &mut Vec<PlanJob>,
-    ) {
+    fn start_jobs(&mut self, step: &Step, paths: &Paths, chain_monitor: &ChainMonitor, jobs: &mut Vec<PlanJob>) {
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
-            jobs.push(self.build_job(step, node_monitor, paths, Task::Decision(planners)));
+            jobs.push(self.build_job(step, paths, Task::Decision(planners)));
         }
         let interval = match self.is_pool_report_outdated {
             true => Timer::MinPoolReportInterval * step.next_state.get_timeout_factor(),
@@ -338,11 +326,11 @@ impl Planning {
                 })
             };
             self.unsettled_chain_ids = self.inputs.preconditions.chains.keys().copied().filter(is_unsettled).collect();
-            jobs.push(self.build_job(step, node_monitor, paths, Task::PoolReport));
+            jobs.push(self.build_job(step, paths, Task::PoolReport));
         }
     }
 
-    fn build_job(&mut self, step: &Step, node_monitor: &NodeMonitor, paths: &Paths, task: Task) -> PlanJob {
+    fn build_job(&mut self, step: &Step, paths: &Paths, task: Task) -> PlanJob {
         PlanJob {
             task,
             preconditions: self.inputs.preconditions.clone(),
@@ -353,7 +341,7 @@ impl Planning {
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
             unusable_nodes: self.inputs.unusable_nodes.clone(),
             awaited_nodes: self.inputs.awaited_nodes.clone(),
-            exclusions: node_monitor.list_exclusions(step),
+            exclusions: step.list_exclusions(),
             hops: self.hops.collect_measurements(step, paths),
             clock_ms: step.clock_ms,
             is_starting: self.is_cold_start
@@ -366,7 +354,7 @@ impl Planning {
     fn review_proposal(
         &mut self,
         step: &mut Step,
-        (node_monitor, paths): (&NodeMonitor, &Paths),
+        paths: &Paths,
         chain_monitor: &ChainMonitor,
         proposal: Proposal,
         jobs: &mut Vec<PlanJob>,
@@ -400,7 +388,7 @@ impl Planning {
                     .iter()
                     .filter_map(|id| chain_monitor.get_health(id))
                     .flat_map(ChainHealth::iter_awaited_routers);
-                awaited_nodes.extend(routers.filter(|router| node_monitor.is_silent(step.now, router)));
+                awaited_nodes.extend(routers.filter(|router| step.is_silent(router)));
             }
             // More slots can wait until the repair has brought service back.
             let mut statuses = replaced.iter().filter_map(|id| step.deployment.statuses.get_row(id));
@@ -410,24 +398,22 @@ impl Planning {
             {
                 continue;
             }
-            let grace = self.compute_grace(step, node_monitor, chain_monitor, (&change, &replaced), &reserve_chains);
+            let grace = self.compute_grace(step, chain_monitor, (&change, &replaced), &reserve_chains);
             let nodes = Vec::from_iter(change.added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
             if !grace.is_zero() {
                 self.decision_due = self.decision_due.min(step.now + grace);
                 let replaced_verdicts = replaced.iter().filter_map(|id| chain_monitor.get_health(id));
                 awaited_nodes.extend(replaced_verdicts.flat_map(|health| &health.observation.silent_nodes));
                 self.hops.queue.extend(change.unmeasured_hops);
-            } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, node_monitor, node)) {
+            } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, node)) {
                 problem = text;
-            } else if needs_hops(&change) && !may_skip_hops
-                || nodes.iter().any(|node| paths.is_suspect(step.now, node_monitor, *node))
-            {
+            } else if needs_hops(&change) && !may_skip_hops || nodes.iter().any(|node| paths.is_suspect(step, *node)) {
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if is_settled || !is_optional(&change) {
                 replacements.extend(split_change(replaced, change));
             }
         }
-        let exclusion = node_monitor.list_exclusions(step).pop_first().filter(|_| !step.deployment.is_default());
+        let exclusion = step.list_exclusions().pop_first().filter(|_| !step.deployment.is_default());
         step.deployment.update_summary(|summary| {
             (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
             summary.exclusion = exclusion;
@@ -451,12 +437,7 @@ impl Planning {
             self.candidate_count += 1;
             let hash = ContentHash::hash_value(&(step.next_state.version, step.deployment.id, self.candidate_count));
             let id = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
-            jobs.push(self.build_job(
-                step,
-                node_monitor,
-                paths,
-                Task::Standbys(id, workload.clone(), replacements.clone()),
-            ));
+            jobs.push(self.build_job(step, paths, Task::Standbys(id, workload.clone(), replacements.clone())));
             self.candidates.push(Candidate::new(step, id, workload, preconditions, replacements));
         }
     }
@@ -476,7 +457,6 @@ impl Planning {
     fn compute_grace(
         &self,
         step: &Step,
-        node_monitor: &NodeMonitor,
         chain_monitor: &ChainMonitor,
         (change, replaced): (&Change, &[ChainId]),
         reserve_chains: &[Chain],
@@ -496,8 +476,8 @@ impl Planning {
                 |other: &&Chain| Some(other.epoch) <= health.stream_epoch && other.can_exchange_streams(chain);
             let ends_streams = !listed.iter().any(takes_streams) && ends_streams(state, *id, health, replaced);
             let cost = RepairCost { ends_streams, loses_slots, transfer_seconds, reload_seconds };
-            let is_cold = self.is_cold_start
-                && health.observation.silent_nodes.iter().any(|node| !node_monitor.has_reported(node));
+            let is_cold =
+                self.is_cold_start && health.observation.silent_nodes.iter().any(|node| !step.has_reported(node));
             let cold_grace = (self.start_time + cold_timer * u32::from(is_cold)).saturating_sub(step.now);
             Some(compute_remaining_grace(step, status, health, cost).max(cold_grace))
         };
@@ -541,8 +521,8 @@ fn only_ends_streams(step: &Step, chain_monitor: &ChainMonitor, replaced: &[Chai
             .is_some_and(|chain| ChainLayout::from(&**chain) == *layout && step.deployment.is_requested(chain))
 }
 
-fn describe_backoff(step: &Step, node_monitor: &NodeMonitor, node: &NodeId) -> Option<String> {
-    let (backoff, name) = (node_monitor.find_backoff(step, node)?, step.next_state.get_node_name(node));
+fn describe_backoff(step: &Step, node: &NodeId) -> Option<String> {
+    let (backoff, name) = (step.find_backoff(node)?, step.next_state.get_node_name(node));
     Some(format!(
         "{} plans in a row failed on {name}, so the next one waits {} s: {}",
         backoff.failure_count,

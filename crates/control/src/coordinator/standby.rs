@@ -9,7 +9,6 @@ use super::{
     chain_health::{ChainHealth, ChainMonitor},
     grace::{RepairCost, compute_remaining_grace},
     hops::Hops,
-    node_health::NodeMonitor,
     succession::{Replacement, commit_plan, list_overlapping_chains},
     timer::Timer,
     transition::ends_streams,
@@ -52,18 +51,13 @@ struct Source<'a> {
     replaces_targets: bool,
 }
 
-pub(super) fn activate_standbys(
-    step: &mut Step,
-    node_monitor: &NodeMonitor,
-    chain_monitor: &mut ChainMonitor,
-    hops: &Hops,
-) {
+pub(super) fn activate_standbys(step: &mut Step, chain_monitor: &mut ChainMonitor, hops: &Hops) {
     let (deployment, mut reclamations) = (step.deployment.clone(), Reclamations::default());
     for (id, chain, status) in deployment.list_chains() {
         // An earlier activation of this step may have replaced the chain.
         let health = chain_monitor.get_health(&id).filter(|_| step.deployment.has_status(&id, |now| now == &**status));
         let Some(source) = health.and_then(|health| find_source(step, id, chain, status, health)) else { continue };
-        let Some(standby) = select_standby(step, node_monitor, &source) else { continue };
+        let Some(standby) = select_standby(step, &source) else { continue };
         // The chain itself may recover sooner than a draining standby has fetched its shards.
         let ends_streams = !source.replaces_targets && !has_stage_shards(step.members, &standby);
         let cost = RepairCost { ends_streams, reload_seconds: f64::INFINITY, ..RepairCost::default() };
@@ -131,7 +125,7 @@ pub(super) fn is_overdue(step: &Step, chain: &Chain, status: &ChainStatus, healt
 }
 
 /// The best chain of the streams' plan that does without the faulty nodes and hops of `source`.
-fn select_standby(step: &Step, node_monitor: &NodeMonitor, source: &Source) -> Option<Chain> {
+fn select_standby(step: &Step, source: &Source) -> Option<Chain> {
     let Source { health, is_lost, .. } = *source;
     let can_host = |chain: &Chain, node: &NodeId| {
         let is_willing = step.find_facts(node).is_some_and(|facts| {
@@ -141,9 +135,7 @@ fn select_standby(step: &Step, node_monitor: &NodeMonitor, source: &Source) -> O
         is_willing
             && step.next_state.is_admitted(node)
             && is_reachable(step.members, node)
-            && !(node_monitor.is_silent(step.now, node)
-                || node_monitor.is_excluded(step, node)
-                || health.refusals.contains_key(node))
+            && !(step.is_silent(node) || step.is_excluded(node) || health.refusals.contains_key(node))
             && !lacks_shard_source(step.members, chain, *node)
     };
     let failed_paths =

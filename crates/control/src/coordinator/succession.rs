@@ -291,7 +291,7 @@ mod tests {
     #[test]
     fn abort_does_not_revive_a_chain_whose_node_was_given_away() {
         let (members, outbox) = (&Arc::default(), &mut Outbox::default());
-        let (next_state, deployment, reservations) = Default::default();
+        let (next_state, deployment, reservations, node_monitor) = Default::default();
         let mut step = Step {
             now: Duration::ZERO,
             clock_ms: 0,
@@ -300,6 +300,7 @@ mod tests {
             next_state,
             deployment,
             reservations,
+            node_monitor,
             outbox,
         };
         let list_targets = |step: &Step| step.deployment.list_target_chains().map(|(id, _, _)| id).collect::<Vec<_>>();
