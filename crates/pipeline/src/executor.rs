@@ -255,10 +255,7 @@ impl Executor {
         self.context.get_time() - start_time
     }
 
-    fn forward_audit(&mut self, fence: Fence, mut audit: Audit) {
-        if self.group.is_some() {
-            self.queue.record_audit(self.context.get_time());
-        }
+    fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         // The other members of a group would wait forever for a work that was lost on its way to the last.
         let jobs = self.queue.slots.get(audit.slot as usize).filter(|_| self.get_stage().share.is_last());
         let jobs = jobs.into_iter().flatten();
@@ -331,9 +328,8 @@ impl Executor {
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
-        // The protocols of the later members pass the work on, without their compute threads.
-        if let Some(fence) = self.fence.filter(|_| is_first && self.group.is_some()) {
-            self.context.send_frame(Frame::Work(fence, work.clone(), activations.clone()));
+        if is_first {
+            self.distribute_work(&work, &activations);
         }
         let mut job = Job::new(work, activations, received_at, wake_time);
         job.head_rows = 0..if self.has_divided_head() { job.work.count_sampled_rows() } else { 0 };

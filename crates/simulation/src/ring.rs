@@ -200,13 +200,13 @@ impl<'a> Ring<'a> {
     }
 
     fn deliver_frame(&mut self, index: usize, frame: Frame) -> Result<()> {
+        if let Frame::Work(work) = &frame
+            && index != SCHEDULER_INDEX
+        {
+            self.distribute_work(index, work);
+        }
         match (self.stages.get_mut(index), frame) {
             (Some(stage), frame) => {
-                if let Frame::Work(work) = &frame
-                    && !self.layout.chain.stages[index].share.is_last()
-                {
-                    stage.finished_works.push(Work::clone(work));
-                }
                 stage.receive_frame(frame, self.now);
                 self.advance_stage(index);
             }
@@ -218,6 +218,24 @@ impl<'a> Ring<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The counterpart of the product's `StageProtocol::distribute_work`. Stages have no resequencer here, so a decode
+    /// work that follows another work of its branch takes the path of chunks.
+    fn distribute_work(&mut self, index: usize, work: &Work) {
+        let Layout { chain, member_links, .. } = self.layout;
+        let share = chain.stages[index].share;
+        if !work.is_decode() || work.id.sequence > 0 {
+            self.stages[index].finished_works.extend((!share.is_last()).then(|| work.clone()));
+        } else if share.is_first() {
+            for receiver_index in chain.list_peer_members(index) {
+                let (link, delay_factor) =
+                    (member_links[&(index, receiver_index)], draw_noise_factor(&mut self.random));
+                let arrival_time = self.transmit_rows((index, link), work.row_count.into(), false, delay_factor);
+                let arrival_time = self.order_arrival((index, Lane::Slot(work.slot)), arrival_time);
+                self.schedule_frame(arrival_time, receiver_index, Frame::Work(Box::new(work.clone())));
+            }
+        }
     }
 
     fn advance_stage(&mut self, index: usize) {

@@ -5,7 +5,7 @@ use super::{
     divided_head::LogitSlices,
     exchange::{ExchangeEvent, Exchanges, Route, RowSums, WorkKey},
 };
-use crate::ring::frame::MemberMessage;
+use crate::ring::frame::{Frame, MemberMessage, Work};
 use bytes::Bytes;
 use layerpool_engine::{Block, ComputePool, TermSums};
 use layerpool_types::Chain;
@@ -75,6 +75,18 @@ impl Executor {
     pub(super) fn receive_message(&mut self, stage_index: usize, message: MemberMessage, received_at: Instant) {
         if let Some(group) = self.group.as_mut().filter(|_| self.fence == Some(message.fence)) {
             group.inbox.push_back((stage_index, message.payload, received_at));
+        }
+    }
+
+    /// For the chain's first stage, which has the activations only here. Later groups do the same in their protocols.
+    pub(super) fn distribute_work(&self, work: &Work, activations: &[f32]) {
+        let Some(fence) = self.fence.filter(|_| self.group.is_some()) else { return };
+        if work.is_decode() {
+            let message = MemberMessage::from_work(fence, work, activations);
+            let members = self.chain.list_peer_members(self.stage_index);
+            members.for_each(|stage_index| self.context.send_to_member(stage_index, message.clone()));
+        } else {
+            self.context.send_frame(Frame::Work(fence, work.clone(), activations.to_vec()));
         }
     }
 
@@ -176,7 +188,7 @@ impl Executor {
     fn send_payloads(&mut self) {
         let Some((group, fence)) = self.group.as_mut().zip(self.fence) else { return };
         while let Some((member_index, is_bulk, payload)) = group.exchanges.poll_payload() {
-            let message = MemberMessage { fence, is_bulk, payload };
+            let message = MemberMessage { fence, is_bulk, work: None, payload };
             self.context.send_to_member(group.stage_indexes.start + member_index, message);
         }
     }

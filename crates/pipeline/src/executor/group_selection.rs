@@ -25,12 +25,7 @@ pub const BLOCK_COUNT: u32 = 2;
 const MEDIAN_STEP_FACTOR: f32 = 1.05;
 const MIN_EXCHANGE_SECONDS: f32 = 1e-5;
 
-/// No job is held for an exchange that an audit has found to be this old.
-const OVERDUE_EXCHANGE_TIME: Duration = Duration::from_secs(1);
-
 pub(super) struct GroupState {
-    /// When the latest audit has passed.
-    audit_time: Option<Instant>,
     /// From the end of this member's block to the arrival of the last contribution, for decode jobs.
     exchange_seconds: f32,
     /// A probable decode job is in the group, even if it cannot run now.
@@ -40,8 +35,7 @@ pub(super) struct GroupState {
 impl JobQueue {
     /// For a member of a group. A batch then runs one block, and `finish_layer` leaves its jobs waiting for `finish_exchange`.
     pub fn with_group(mut self) -> Self {
-        self.group =
-            Some(GroupState { audit_time: None, exchange_seconds: MIN_EXCHANGE_SECONDS, has_decode_jobs: false });
+        self.group = Some(GroupState { exchange_seconds: MIN_EXCHANGE_SECONDS, has_decode_jobs: false });
         self
     }
 
@@ -79,12 +73,6 @@ impl JobQueue {
         self.update_holds();
     }
 
-    /// A member may never get a work. The jobs that are held for it must finish, since only the oldest work is audited.
-    pub fn record_audit(&mut self, now: Instant) {
-        self.group.iter_mut().for_each(|group| group.audit_time = Some(now));
-        self.update_holds();
-    }
-
     /// The jobs that wait for this member's part of a divided head, which precedes any step of `select_step`.
     pub fn list_head_jobs(&self) -> impl Iterator<Item = &Job> {
         let is_due = |job: &&Job| job.work.next_layer == self.layers.end && job.state == JobState::Ready;
@@ -105,10 +93,7 @@ impl JobQueue {
         let Some(group) = &self.group else { return };
         let front_jobs = self.slots.iter().filter_map(|jobs| jobs.front());
         let mut decode_jobs = Vec::from_iter(front_jobs.filter(|job| self.is_probable_decode(job)));
-        decode_jobs.retain(|job| match job.state {
-            JobState::Exchanging { start_time } => group.audit_time < Some(start_time + OVERDUE_EXCHANGE_TIME),
-            _ => job.work.next_layer < self.layers.end,
-        });
+        decode_jobs.retain(|job| job.is_exchanging() || job.work.next_layer < self.layers.end);
         decode_jobs.sort_by_key(|job| (job.needed_since.is_none(), Reverse(self.get_pass_index(job)), job.work.id));
         let has_decode_jobs = !decode_jobs.is_empty();
         let preference = self.select_decode_jobs(&decode_jobs, group.exchange_seconds);

@@ -97,9 +97,25 @@ pub struct MemberMessage {
     pub fence: Fence,
     /// Whether other messages may overtake this one.
     pub is_bulk: bool,
-    /// Only executors read it. The link carries it beside the encoding of the message.
+    /// A decode work from the group's first member, which reaches all others sooner this way than around the ring.
+    pub work: Option<Box<Work>>,
+    /// The activations of `work`, or else contributions, which only executors read. The link carries it beside the encoding of the message.
     #[serde(skip)]
     pub payload: Bytes,
+}
+
+impl MemberMessage {
+    pub fn from_work(fence: Fence, work: &Work, activations: &[f32]) -> Self {
+        let payload = Bytes::copy_from_slice(bytemuck::cast_slice(activations));
+        Self { fence, is_bulk: false, work: Some(Box::new(work.clone())), payload }
+    }
+
+    /// Reverses `from_work`, for the receiver's protocol. `None` for contributions.
+    pub fn take_work_frame(&mut self) -> Option<Frame> {
+        let work = *self.work.take()?;
+        let activations = self.payload.as_chunks().0.iter().map(|&value| f32::from_ne_bytes(value));
+        Some(Frame::Work(self.fence, work, activations.collect()))
+    }
 }
 
 /// Orders the works of one slot. Each work of a branch continues the previous one, which was in flight at its issue.

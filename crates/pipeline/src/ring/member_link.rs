@@ -23,7 +23,7 @@ impl LinkFrame for MemberMessage {
 }
 
 /// Queues messages for the other members, by their stage index. The scheduler's window bounds the queues.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct MemberSender(BTreeMap<usize, QueueSender<MemberMessage>>);
 
 impl MemberSender {

@@ -38,6 +38,8 @@ pub enum StageCommand {
     AcceptLink(Connection, Option<usize>),
     /// A decode frame that arrived as datagrams.
     AcceptFrame(Box<Frame>, Acknowledgement),
+    /// A decode work from the group's first member.
+    AcceptMemberWork(Box<Frame>),
     ReportViolation(Fence, String),
     SetPhase(ChainPhase),
     SetPlanEpoch(u64),
@@ -80,6 +82,7 @@ pub struct StageDriver {
     pub inbound: Option<InboundLink>,
     /// Only a first stage charges it. Each inbound link has its own.
     pub issued_chunks: ChunkBuffer,
+    pub members: MemberSender,
     pub member_links: MemberLinks,
     pub pages: StagePages,
     pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
@@ -96,7 +99,7 @@ pub struct InboundLink {
     _task: AbortOnDropHandle<()>,
 }
 
-/// The links from the other members of a group, by their stage index. Their messages go straight to the compute thread.
+/// The links from the other members of a group, by their stage index. Contributions go straight to the compute thread.
 #[derive(Default)]
 pub struct MemberLinks {
     replacements: HashMap<usize, mpsc::Sender<Connection>>,
@@ -172,6 +175,7 @@ impl StageDriver {
                     acknowledgement.send_datagram();
                 }
             }
+            StageCommand::AcceptMemberWork(frame) => self.protocol.handle_frame(*frame, now),
             StageCommand::ReportViolation(fence, reason) => self.protocol.handle_violation(fence, reason, now),
             StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
             StageCommand::SetPlanEpoch(epoch) => self.protocol.handle_plan_epoch(epoch),
@@ -223,6 +227,7 @@ impl StageDriver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::SendFrame(frame) => self.outbound.send_frame(frame),
+            Action::SendToMember(stage_index, message) => self.members.send_message(stage_index, message),
             Action::Execute(mut command) => {
                 match &mut command {
                     ExecutorCommand::Reset(_) => self.pages.cancel_reads(),
@@ -292,15 +297,16 @@ impl StageDriver {
         /// A packed integer sum takes at most twice the bytes of an activation.
         const MAX_PAYLOAD_FACTOR: usize = 2;
         let (replacements, replacement_receiver) = mpsc::channel(1);
-        let (compute, executor_id) = (self.host.compute.clone(), self.executor_id);
+        let (compute, executor_id, commands) = (self.host.compute.clone(), self.executor_id, self.commands.clone());
         let max_bytes = MAX_MESSAGE_BYTES + MAX_PAYLOAD_FACTOR * self.max_activation_bytes;
         self.member_links.replacements.insert(stage_index, replacements);
         self.member_links.tasks.spawn(stage_index, async move {
-            let forward_message = |message| {
-                compute.send_command(Command::Execute(
+            let forward_message = |mut message: MemberMessage| match message.take_work_frame() {
+                Some(frame) => _ = commands.send(StageCommand::AcceptMemberWork(Box::new(frame))),
+                None => compute.send_command(Command::Execute(
                     executor_id,
                     ExecutorCommand::Receive { stage_index, message, received_at: Instant::now() },
-                ))
+                )),
             };
             let Err(error) =
                 run_inbound_link(connection, replacement_receiver, &compute, max_bytes, forward_message).await;

@@ -254,7 +254,7 @@ impl StageHost {
         }));
         let context = ExecutorDriver {
             outbound: outbound.clone(),
-            members,
+            members: members.clone(),
             page_writer: pages.writer.clone(),
             commands: command_sender.clone(),
             statistics: self.statistics.clone(),
@@ -286,6 +286,7 @@ impl StageHost {
             outbound,
             inbound: None,
             issued_chunks: Default::default(),
+            members,
             member_links: Default::default(),
             pages,
             drafter: None,

@@ -10,8 +10,9 @@
 //! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
 //!
 //! The members of a group also keep links to each other, which end an incarnation like those of the ring. A member holds
-//! `Begin` back while the link from another is closed, so a chain that is linked has all of its links. Each member passes
-//! a work on as soon as it has it, and the last sends the result.
+//! `Begin` back while the link from another is closed, so a chain that is linked has all of its links. The first member
+//! sends a decode work to all others at once. Each passes a chunk to the next on receipt, so that no link carries it twice.
+//! The last member sends the result.
 //!
 //! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
@@ -27,8 +28,8 @@ use crate::{
     executor::{ExecutorCommand, Submission, WorkInput},
     ring::{
         frame::{
-            Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, SnapshotRestoreRequest,
-            Verdict, Work,
+            Audit, CacheIdentity, Fence, Frame, MemberMessage, PageMessage, RestoreRequest, RestoreResult,
+            SnapshotRestoreRequest, Verdict, Work,
         },
         link::StageAddress,
         resequencer::Resequencer,
@@ -72,6 +73,8 @@ pub struct StageStatus {
 pub enum Action {
     /// To the next stage.
     SendFrame(Frame),
+    /// With the receiver's stage index.
+    SendToMember(usize, MemberMessage),
     Execute(ExecutorCommand),
     /// An output of the first stage's scheduler for a client, the statistics or the page store. Any stage has `Pages`.
     Output(Output),
@@ -103,8 +106,8 @@ pub struct StageConfig {
 pub struct StageProtocol {
     address: StageAddress,
     is_last: bool,
-    /// The next stage is a member of this stage's group.
-    forwards_works: bool,
+    /// The stage indexes of the other members of its group.
+    peer_members: Vec<usize>,
     /// The members whose link into this stage is not open.
     unlinked_members: BTreeSet<usize>,
     /// Present at the first stage.
@@ -139,8 +142,8 @@ impl StageProtocol {
         Self {
             address: config.address,
             is_last: config.address.stage_index + 1 == config.stage_count,
-            forwards_works: config.peer_members.contains(&(config.address.stage_index + 1)),
-            unlinked_members: config.peer_members.into_iter().collect(),
+            unlinked_members: config.peer_members.iter().copied().collect(),
+            peer_members: config.peer_members,
             requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
             plan_epoch: config.address.chain.epoch,
             has_outdated_requests: false,
@@ -213,7 +216,7 @@ impl StageProtocol {
         }
     }
 
-    /// A frame from the inbound link.
+    /// A frame from the inbound link, or `MemberMessage::take_work_frame`.
     pub fn handle_frame(&mut self, frame: Frame, now: Instant) {
         let is_new_incarnation = matches!(frame, Frame::Begin(..)) && self.requests.is_none();
         // Frames of an earlier incarnation are still on their way after every reset.
@@ -242,10 +245,8 @@ impl StageProtocol {
                     self.leases.adopt_leases(leases, now);
                 }
             }
-            (Frame::Work(_, work, activations), None) => {
-                if self.forwards_works {
-                    self.forward_frame(|fence| Frame::Work(fence, work.clone(), activations.clone()));
-                }
+            (Frame::Work(fence, work, activations), None) => {
+                self.distribute_work(fence, &work, &activations);
                 self.submit_work(work, WorkInput::Activations(activations), now)
             }
             (Frame::Completion(fence, completion), Some(scheduler)) => {
@@ -370,6 +371,16 @@ impl StageProtocol {
     /// Sends a frame that ends at the last stage.
     fn forward_frame(&mut self, build_frame: impl FnOnce(Fence) -> Frame) {
         self.actions.extend(self.fence.filter(|_| !self.is_last).map(build_frame).map(Action::SendFrame));
+    }
+
+    fn distribute_work(&mut self, fence: Fence, work: &Work, activations: &[f32]) {
+        let next_index = self.address.stage_index + 1;
+        if !work.is_decode() && self.peer_members.contains(&next_index) {
+            self.forward_frame(|fence| Frame::Work(fence, work.clone(), activations.to_vec()));
+        } else if self.peer_members.iter().min() == Some(&next_index) {
+            let message = MemberMessage::from_work(fence, work, activations);
+            self.actions.extend(self.peer_members.iter().map(|&index| Action::SendToMember(index, message.clone())));
+        }
     }
 
     fn submit_work(&mut self, work: Work, input: WorkInput, received_at: Instant) {

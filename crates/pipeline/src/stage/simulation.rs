@@ -243,7 +243,8 @@ impl<'a> World<'a> {
     }
 
     fn perform_actions(&mut self) {
-        for (machine, hop) in self.machines.iter_mut().zip(&mut self.hops) {
+        let mut member_messages = Vec::new();
+        for (index, (machine, hop)) in self.machines.iter_mut().zip(&mut self.hops).enumerate() {
             loop {
                 match machine.protocol.poll_action(self.now) {
                     Some(Action::SendFrame(frame)) => {
@@ -251,6 +252,7 @@ impl<'a> World<'a> {
                             u32::from(matches!(frame, Frame::Verdict(_, verdict) if verdict.next_id.sequence == 0));
                         hop.send_frame(frame)
                     }
+                    Some(Action::SendToMember(receiver, message)) => member_messages.push((index, receiver, message)),
                     Some(Action::StoreLeases(streams)) => machine.stored_leases = streams,
                     Some(Action::QueryRouter(query)) => {
                         self.coverage.lease_query_count += 1;
@@ -285,6 +287,9 @@ impl<'a> World<'a> {
                 }
             }
         }
+        member_messages
+            .into_iter()
+            .for_each(|(index, receiver, message)| self.send_to_member(index, receiver, message));
     }
 
     /// A stream that has output has a lease on every stage that keeps its file, and on any linked first stage.

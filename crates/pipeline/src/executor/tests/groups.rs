@@ -74,18 +74,6 @@ fn waiting_member_follows_another_members_choice_but_prefers_the_job_that_is_ahe
 }
 
 #[test]
-fn audit_releases_the_jobs_that_are_held_for_an_overdue_exchange() {
-    let mut stage = create_member(2, EXPERTS);
-    stage.push_decode_rows(&[0, 1], 1);
-    stage.run_block();
-    let blocks = [100, 2000].map(|milliseconds| {
-        stage.queue.record_audit(stage.now + Duration::from_millis(milliseconds));
-        stage.run_block()
-    });
-    assert_eq!(blocks, [None, Some((0, vec![1]))]);
-}
-
-#[test]
 fn batch_stays_together_when_its_exchanges_end_one_by_one() {
     let mut stage = create_member(2, EXPERTS);
     stage.push_decode_rows(&[0, 1], 2);

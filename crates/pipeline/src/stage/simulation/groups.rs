@@ -58,8 +58,14 @@ impl World<'_> {
         };
         let (stage_index, receiver, now) = (link.sender_index, &mut self.machines[link.receiver_index], self.now);
         match link.poll_event(&mut self.random) {
-            Some(MemberLinkEvent::Message(message)) => receiver
-                .enqueue_action(Action::Execute(ExecutorCommand::Receive { stage_index, message, received_at: now })),
+            Some(MemberLinkEvent::Message(mut message)) => match message.take_work_frame() {
+                Some(frame) => receiver.protocol.handle_frame(frame, now),
+                None => receiver.enqueue_action(Action::Execute(ExecutorCommand::Receive {
+                    stage_index,
+                    message,
+                    received_at: now,
+                })),
+            },
             Some(MemberLinkEvent::ReceiverNotified(result)) => {
                 receiver.protocol.handle_member_link(stage_index, result, now)
             }
