@@ -49,6 +49,7 @@ With their default timeouts and without retries, against the scripted server, an
 
 | Client | Phase | Result |
 | --- | --- | --- |
+| Claude Code | Queue, prefill, call and reasoning, about 700 s each | Completed, with one request each |
 | LangChain | Prefill of 260 s; call of 164 s; queue of 260 s in `/v1/responses` | Completed |
 | Anthropic, JavaScript | Omitted reasoning of 349 s | Completed |
 | Anthropic, Python | Queue of 260 s, streamed; 130 s, whole | Completed, with the right usage |

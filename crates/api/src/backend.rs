@@ -1,5 +1,6 @@
 //! What the HTTP layer needs from the node behind it.
 
+use crate::model_description::WeightSummary;
 use crate::model_name::read_model_name;
 use crate::shared_prompts::PrefixDigestCache;
 use crate::{AdminCommand, AdminError, ClusterStatus, ModelDescription, ModelUse, PlanRecord};
@@ -110,6 +111,7 @@ pub struct ServedModel {
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
     pub(crate) prefix_digests: PrefixDigestCache,
+    pub(crate) weights: WeightSummary,
 }
 
 impl ServedModel {
@@ -138,6 +140,7 @@ impl ServedModel {
             vision: metadata.header.config.vision,
             tokenizer,
             template,
+            weights: WeightSummary::new(hash, &metadata.header, vector_length),
             prefix_digests: PrefixDigestCache::default(),
         })
     }

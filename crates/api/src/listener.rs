@@ -6,6 +6,7 @@ mod table;
 pub use table::{Connection, ConnectionTable};
 
 use crate::exposure::Exposure;
+use crate::generation::StreamFormat;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::ConnectInfo;
@@ -170,7 +171,9 @@ async fn serve_connection(
             if version == Version::HTTP_10 && !response.headers().contains_key(header::CONTENT_LENGTH) {
                 enable_reset_on_close(stream)?;
             }
-            if response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+            let is_stream =
+                |value: &HeaderValue| StreamFormat::ALL.iter().any(|format| value == format.get_content_type());
+            if response.headers().get(header::CONTENT_TYPE).is_some_and(is_stream) {
                 connection.record_stream();
             }
             let request_id = format!("{:016x}", connection.find_request_id().unwrap_or_else(rand::random));

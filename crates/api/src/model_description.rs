@@ -2,8 +2,10 @@
 
 use crate::ServedModel;
 use layerpool_chat::ChatTemplate;
-use layerpool_model::SamplingDefaults;
+use layerpool_model::{ModelHeader, SamplingDefaults};
+use layerpool_types::ContentHash;
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Serialize)]
 #[serde(tag = "type", rename = "model")]
@@ -19,13 +21,47 @@ pub struct ModelDescription {
     pub context_length: u32,
     is_default: bool,
     pub is_embedding_model: bool,
-    supports_images: bool,
+    pub(crate) supports_images: bool,
     /// Both are null if the model's files do not show it.
-    supports_thinking: Option<bool>,
+    pub(crate) supports_thinking: Option<bool>,
     thinks_by_default: Option<bool>,
     /// Whether the model's files recommend any sampling settings.
     has_sampling_settings: bool,
     default_sampling: DefaultSampling,
+    #[serde(skip)]
+    pub(crate) supports_chat: bool,
+    #[serde(skip)]
+    pub(crate) weights: WeightSummary,
+}
+
+/// What Ollama's routes report of a model's files.
+#[derive(Clone)]
+pub(crate) struct WeightSummary {
+    pub hash: ContentHash,
+    pub architecture: String,
+    pub byte_count: u64,
+    /// A tied head counts again.
+    pub parameter_count: usize,
+    /// The type that most parameters have.
+    pub tensor_type: String,
+    pub embedding_length: usize,
+}
+
+impl WeightSummary {
+    pub fn new(hash: ContentHash, header: &ModelHeader, embedding_length: usize) -> Self {
+        let mut counts = BTreeMap::<String, usize>::new();
+        for tensor in header.shards.values().flatten() {
+            *counts.entry(tensor.tensor_type.to_string()).or_default() += tensor.shape.iter().product::<usize>();
+        }
+        Self {
+            hash,
+            architecture: header.config.architecture.clone(),
+            byte_count: header.count_weight_bytes(),
+            parameter_count: counts.values().sum(),
+            tensor_type: counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default().0,
+            embedding_length,
+        }
+    }
 }
 
 #[derive(Clone, Serialize)]
@@ -56,6 +92,8 @@ impl ServedModel {
             supports_thinking: self.template.as_ref().map_or(Some(false), ChatTemplate::supports_thinking),
             thinks_by_default: self.template.as_ref().map_or(Some(false), ChatTemplate::thinks_by_default),
             has_sampling_settings: self.sampling_defaults != SamplingDefaults::default(),
+            supports_chat: self.template.is_ok(),
+            weights: self.weights.clone(),
             default_sampling: DefaultSampling {
                 temperature: sampling.temperature,
                 top_k: sampling.top_k,

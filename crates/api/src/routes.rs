@@ -28,7 +28,7 @@ type SharedState = State<Arc<ApiState>>;
 
 /// Without `share_router`, the result has no administration routes.
 pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Option<Router<Arc<ApiState>>>) -> Router {
-    let mut router = protocols::build_model_router()
+    let mut router = protocols::build_model_router(state)
         .route("/cluster/status", get(get_status))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
         .route("/cluster/plans/{epoch}", get(get_plan))

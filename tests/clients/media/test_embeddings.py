@@ -11,6 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import ollama
 import openai
 import pytest
 from huggingface_hub import snapshot_download
@@ -224,3 +225,14 @@ def test_anthropic_sdk_pages_through_the_models(node):
     assert len(ids) == 2 and [model.id for model in node.anthropic.models.list(limit=1)] == ids
     page = node.anthropic.models.list(before_id=ids[1])
     assert ([model.id for model in page.data], page.first_id, page.has_more) == (ids[:1], ids[0], False)
+
+
+def test_ollama_client_gets_the_same_vectors_and_truncates_only_on_request(node):
+    client = ollama.Client(node.url)
+    assert client.show(NAME).capabilities == ["embedding"]
+    assert [array.array("f", each) for each in client.embed(NAME, TEXTS).embeddings] == embed_texts(node, TEXTS)
+    assert [array.array("f", client.embeddings(NAME, SENTENCE).embedding)] == embed_texts(node, [SENTENCE])
+    with pytest.raises(ollama.ResponseError, match="maximum context length"):
+        client.embed(NAME, "oak " * 300)
+    [vector] = client.embed(NAME, "oak " * 254 + "lamp " * 50, truncate=True).embeddings
+    assert [array.array("f", vector)] == embed_texts(node, ["oak " * 254])

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import ollama
 import openai
 import pytest
 from huggingface_hub import snapshot_download
@@ -312,3 +313,15 @@ def test_text_only_model_refuses_an_image_by_name(tmp_path):
 def test_chat_page(node):
     command = ["node", "--test", "--test-reporter", "spec", Path(__file__).parents[1] / "pages/attachments.test.js"]
     subprocess.run(command, check=True, env=os.environ | {"VISION_URL": node.url})
+
+
+def test_ollama_client_sends_the_same_images(node, reference):
+    files = [save_image(draw_noise(seed), image_format) for seed, image_format in [(1, "PNG"), (2, "JPEG")]]
+    expected = [entry.logprob for entry in generate_logprobs(reference, build_question(*files))]
+    client, options = ollama.Client(node.url), {"options": {"seed": 1, "num_predict": 8}, "logprobs": True}
+    reply = client.chat("any", [{"role": "user", "content": QUESTION, "images": files}], **options)
+    assert [entry.logprob for entry in reply.logprobs] == expected
+    assert [entry.logprob for entry in client.generate("any", QUESTION, images=files, **options).logprobs] == expected
+    assert "vision" in client.show("any").capabilities
+    with pytest.raises(ollama.ResponseError, match=r"^messages\[0\]\.images\[1\]"):
+        client.chat("any", [{"role": "user", "content": QUESTION, "images": [files[0], b"no image"]}])

@@ -6,7 +6,7 @@ mod parts;
 mod reader;
 
 pub use images::RequestImages;
-pub use parts::{AttachmentList, find_attachments, may_have_attachments};
+pub use parts::{AttachmentList, AttachmentSyntax};
 pub use reader::FileReader;
 
 use crate::ServedModel;
@@ -64,7 +64,8 @@ impl AttachmentList {
                 (Content::Image { .. }, None) if is_in_result => Ok(json!({"type": type_name})),
                 (Content::Image { .. }, None) => {
                     let reason = format!("the model {:?} reads only text, and cannot read images", model.name);
-                    return Err(ApiError::from_parameter(&format!("{path}.type"), reason));
+                    let name = if type_name.is_empty() { path } else { format!("{path}.type") };
+                    return Err(ApiError::from_parameter(&name, reason));
                 }
                 (Content::Image { file, is_low_detail, oversize_mode }, Some(vision)) => {
                     let result = async {

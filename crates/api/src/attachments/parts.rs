@@ -42,6 +42,8 @@ static TYPE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("\"({})\"", [IMAGE_TYPES, DOCUMENT_TYPES].concat().join("|"))).expect("the pattern is valid")
 });
 
+static IMAGE_LIST_PATTERN: LazyLock<Regex> = LazyLock::new(|| Regex::new("\"images\"").expect("the pattern is valid"));
+
 #[derive(Default)]
 pub struct AttachmentList {
     /// In the order of the body.
@@ -55,6 +57,7 @@ pub(super) struct Attachment {
     pub range: Range<usize>,
     /// Such as `messages[0].content[1]`.
     pub path: String,
+    /// Empty in an image list.
     pub type_name: String,
     /// The user cannot remove a tool's result from the conversation, so it must not be refused.
     pub is_in_result: bool,
@@ -90,21 +93,44 @@ impl<'a> RawObject<'a> {
     }
 }
 
-/// Much faster than [`find_attachments`].
-pub fn may_have_attachments(body: &[u8]) -> bool {
-    TYPE_PATTERN.is_match(body)
+/// Where a protocol has its files.
+#[derive(Clone, Copy)]
+pub enum AttachmentSyntax {
+    Parts,
+    /// Base64 strings under `images`, in a message or in the request itself.
+    ImageLists,
 }
 
-pub fn find_attachments(body: &Bytes) -> Result<AttachmentList, ApiError> {
+impl AttachmentSyntax {
+    /// Much faster than [`Self::find_attachments`].
+    pub fn may_have_attachments(self, body: &[u8]) -> bool {
+        match self {
+            Self::Parts => TYPE_PATTERN.is_match(body),
+            Self::ImageLists => IMAGE_LIST_PATTERN.is_match(body),
+        }
+    }
+
+    pub fn find_attachments(self, body: &Bytes) -> Result<AttachmentList, ApiError> {
+        find_attachments(body, self)
+    }
+}
+
+fn find_attachments(body: &Bytes, syntax: AttachmentSyntax) -> Result<AttachmentList, ApiError> {
     let request = RawObject::parse_json(str::from_utf8(body).unwrap_or_default().trim_start_matches('\u{feff}'));
     let mut search = Search { body, attachments: Vec::new() };
+    if let AttachmentSyntax::ImageLists = syntax {
+        search.visit_image_list(&request, "", false);
+    }
     for name in ["messages", "input"] {
         for (index, message) in request.list_elements(name) {
             let (message, path) = (RawObject::parse_json(message), format!("{name}[{index}]"));
-            match message.get_text("role").as_deref() {
-                Some("assistant") => {}
-                Some(role) => search.visit_parts(&message, &path, "content", role == "tool"),
-                None => search.visit_parts(&message, &path, "output", true),
+            match (syntax, message.get_text("role").as_deref()) {
+                (_, Some("assistant")) => {}
+                (AttachmentSyntax::ImageLists, role) => {
+                    search.visit_image_list(&message, &format!("{path}."), role == Some("tool"))
+                }
+                (AttachmentSyntax::Parts, Some(role)) => search.visit_parts(&message, &path, "content", role == "tool"),
+                (AttachmentSyntax::Parts, None) => search.visit_parts(&message, &path, "output", true),
             }
         }
         if search.attachments.len() > MAX_ATTACHMENT_COUNT {
@@ -152,6 +178,17 @@ impl Search<'_> {
                 self.attachments.push(Attachment { range: range.clone(), path, type_name, is_in_result, content });
                 range.start = range.end;
             }
+        }
+    }
+
+    fn visit_image_list(&mut self, parent: &RawObject, path_prefix: &str, is_in_result: bool) {
+        for (index, json) in parent.list_elements("images").filter(|(_, json)| json.starts_with('"')) {
+            let source =
+                RawObject(serde_json::from_str(json).into_iter().map(|data| ("data".to_owned(), data)).collect());
+            let start = json.as_ptr().addr() - self.body.as_ptr().addr();
+            let (range, path) = (start..start + json.len(), format!("{path_prefix}images[{index}]"));
+            let content = self.read_image(&source, "image");
+            self.attachments.push(Attachment { range, path, type_name: String::new(), is_in_result, content });
         }
     }
 

@@ -15,6 +15,7 @@ use layerpool_types::{
     ChainId, FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason,
 };
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +29,8 @@ pub struct Completion {
     /// Known from `Update::Started` on.
     pub epoch: Option<u64>,
     pub plan_hash: Option<String>,
+    /// From the request's arrival to `Update::Started`.
+    pub start_delay: Option<Duration>,
     pub chains: Vec<ChainUse>,
     pub prompt_token_count: u32,
     pub cached_token_count: u32,
@@ -132,6 +135,7 @@ impl Completion {
             created_unix_seconds: crate::get_unix_seconds(),
             epoch: None,
             plan_hash: None,
+            start_delay: None,
             prompt_token_count: request.generation.prompt.len() as u32,
             cached_token_count: 0,
             chains: Vec::new(),
@@ -250,6 +254,7 @@ impl Completion {
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
                 self.plan_hash = self.backend.find_plan_hash(epoch);
+                self.start_delay = Some(self.tracker.request.get_age());
                 // Images keep the body, since another chain may need their pixels.
                 let resubmission = self.resubmission.take().filter(|_| self.request.generation.images.tiles.is_empty());
                 self.charge.request.release_charge(resubmission.map_or(0, |each| each.body.len()));

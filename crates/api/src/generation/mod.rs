@@ -14,5 +14,5 @@ mod stop;
 pub use choices::Choices;
 pub use completion::{Completion, Output, StopReason, ToolCall};
 pub use fragments::{ElementBuilder, Fragment};
-pub use response::{Encoder, build_response};
+pub use response::{Encoder, StreamFormat, build_response};
 pub use resubmission::{BodyParser, Resubmission};

@@ -19,9 +19,37 @@ use tokio::time::{Instant, timeout_at};
 /// Codex for 300 s and Claude Code for 600 s.
 const FIRST_EVENT_TIMEOUT: Duration = Duration::from_secs(100);
 
-/// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StreamFormat {
+    ServerSentEvents,
+    /// It has no comments.
+    JsonLines,
+}
+
+impl StreamFormat {
+    pub const ALL: [Self; 2] = [Self::ServerSentEvents, Self::JsonLines];
+
+    pub fn get_content_type(self) -> &'static str {
+        match self {
+            Self::ServerSentEvents => "text/event-stream",
+            Self::JsonLines => "application/x-ndjson",
+        }
+    }
+
+    /// SDKs skip comments, so every protocol can carry them. `value` is JSON.
+    fn encode_comment(self, name: &str, value: impl std::fmt::Display) -> String {
+        match self {
+            Self::ServerSentEvents => format!(": {name} {value}\n\n"),
+            Self::JsonLines => String::new(),
+        }
+    }
+}
+
+/// Writes one response in a protocol's format. The `encode_` methods return events in its `STREAM_FORMAT`.
 pub trait Encoder: Send + 'static {
     type WholeResponse: Serialize;
+
+    const STREAM_FORMAT: StreamFormat = StreamFormat::ServerSentEvents;
 
     /// Precedes the first output.
     fn encode_start(&mut self, completion: &Completion) -> String;
@@ -63,11 +91,12 @@ pub async fn build_response(choices: Choices, encoder: impl Encoder) -> Result<R
     }
 }
 
-async fn build_streamed_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {
+async fn build_streamed_response<E: Encoder>(choices: Choices, encoder: E) -> Result<Response, ApiError> {
     let mut events = EventStream { choices, encoder, last_event_time: Instant::now() };
     // A refusal is the first event, and becomes an HTTP status on which SDKs retry.
     let first_text = events.receive_text().await?;
-    let first_text = encode_comment("seed", &events.choices.get_completions()[0].request.seed) + &first_text;
+    let first_text =
+        E::STREAM_FORMAT.encode_comment("seed", &events.choices.get_completions()[0].request.seed) + &first_text;
     let first_text = events.build_fragments(first_text);
     let later_texts = stream::unfold(Some(events), async |events| {
         let mut events = events?;
@@ -77,7 +106,11 @@ async fn build_streamed_response(choices: Choices, encoder: impl Encoder) -> Res
         };
         Some((events.build_fragments(text), (!is_last).then_some(events)))
     });
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
+    let headers = [
+        (header::CONTENT_TYPE, E::STREAM_FORMAT.get_content_type()),
+        (header::CACHE_CONTROL, "no-cache"),
+        UNBUFFERED_HEADER,
+    ];
     let texts = stream::iter([first_text]).chain(later_texts).flat_map(FragmentList::encode_chunks);
     Ok((headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
 }
@@ -97,21 +130,27 @@ impl<E: Encoder> EventStream<E> {
         while text.is_empty() {
             text = match timeout_at(deadline, self.choices.receive_update()).await {
                 Ok(update) => self.encode_update(update?),
+                Err(_) if E::STREAM_FORMAT == StreamFormat::JsonLines => return Ok(self.encode_heartbeat()),
                 Err(_) => ": keep-alive\n\n".to_owned(),
             };
         }
-        if let Some(completion) = self.choices.find_open_completion() {
-            let max_silence = if completion.epoch.is_some() { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT };
-            if self.last_event_time.elapsed() >= max_silence {
-                text += &self.encoder.encode_heartbeat(completion);
-                self.last_event_time = Instant::now();
-            }
+        let has_started = self.choices.find_open_completion().is_some_and(|completion| completion.epoch.is_some());
+        if self.last_event_time.elapsed() >= if has_started { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT } {
+            text += &self.encode_heartbeat();
         }
         Ok(text)
     }
 
+    fn encode_heartbeat(&mut self) -> String {
+        self.last_event_time = Instant::now();
+        self.choices
+            .find_open_completion()
+            .map(|completion| self.encoder.encode_heartbeat(completion))
+            .unwrap_or_default()
+    }
+
     fn encode_update(&mut self, update: Update) -> String {
-        let completion = self.choices.get_current();
+        let (completion, format) = (self.choices.get_current(), E::STREAM_FORMAT);
         let events = match update {
             Update::Started => self.encoder.encode_start(completion),
             Update::Output(output) if output.has_content() || output.stop_reason.is_some() => {
@@ -120,17 +159,17 @@ impl<E: Encoder> EventStream<E> {
             Update::Output(_) => String::new(),
             // Comments describe the first choice.
             _ if completion.choice_index > 0 => String::new(),
-            Update::Queued { position } => return encode_comment("queue-position", position),
+            Update::Queued { position } => return format.encode_comment("queue-position", position),
             Update::Prefill(progress) => {
                 let progress = json!({
                     "done_tokens": progress.processed_tokens,
                     "total_tokens": progress.prompt_tokens,
                     "remaining_seconds": progress.remaining_seconds.map(|seconds| seconds.ceil() as u32),
                 });
-                return encode_comment("prefill", progress);
+                return format.encode_comment("prefill", progress);
             }
-            Update::Waiting(reason) => return encode_comment("waiting", json!({"reason": reason.get_code()})),
-            Update::Chain(chain) => return encode_comment("chain", json!(chain)),
+            Update::Waiting(reason) => return format.encode_comment("waiting", json!({"reason": reason.get_code()})),
+            Update::Chain(chain) => return format.encode_comment("chain", json!(chain)),
         };
         if !events.is_empty() {
             self.last_event_time = Instant::now();
@@ -141,11 +180,6 @@ impl<E: Encoder> EventStream<E> {
     fn build_fragments(&self, text: String) -> FragmentList {
         FragmentList::new(self.choices.get_current(), text, self.encoder.get_fragments(), Vec::new())
     }
-}
-
-/// SDKs skip comments, so every protocol can carry them. `value` is JSON.
-fn encode_comment(name: &str, value: impl std::fmt::Display) -> String {
-    format!(": {name} {value}\n\n")
 }
 
 async fn build_whole_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {

@@ -1,7 +1,7 @@
 //! A request that still waits when the model or its context changes is parsed and tokenized again.
 
 use crate::added_models::select_model;
-use crate::attachments::ResolvedBody;
+use crate::attachments::{AttachmentSyntax, ResolvedBody};
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::intake::{RequestSize, resolve_and_parse_body};
@@ -32,6 +32,7 @@ pub struct Resubmission {
     pub caller: Caller,
     pub body: Bytes,
     pub parse_body: BodyParser,
+    pub attachment_syntax: AttachmentSyntax,
     pub encoder_bytes: usize,
     pub attempt_count: u32,
 }
@@ -79,8 +80,15 @@ impl Resubmission {
             (request.seed, request.sampling.seed) = earlier.seed;
             request.validate_request(body, model, caller)
         };
-        let request =
-            resolve_and_parse_body(&state, open_request, permit, self.body.clone(), model, validate_body).await?;
+        let request = resolve_and_parse_body(
+            &state,
+            open_request,
+            permit,
+            (self.body.clone(), self.attachment_syntax),
+            model,
+            validate_body,
+        )
+        .await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
         state.grammar_queue.clone().check_grammar(&request).await?;
         let generation = layerpool_types::GenerationRequest { was_accepted: true, ..request.generation.clone() };

@@ -10,7 +10,7 @@ pub use parse_memory::COVERED_BYTES;
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
 use crate::added_models::select_model;
-use crate::attachments::{AttachmentList, ResolvedBody, find_attachments, may_have_attachments};
+use crate::attachments::{AttachmentList, AttachmentSyntax, ResolvedBody};
 use crate::body_queue::{BodyPermit, discard_body, read_charged_body};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
@@ -64,7 +64,7 @@ pub async fn receive_request<T: Send + 'static>(
     state: &ApiState,
     caller: &Caller,
     connection: &Connection,
-    (body, use_case): (Body, ModelUse),
+    (body, use_case, syntax): (Body, ModelUse, AttachmentSyntax),
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
     let (mut tracker, permit) = match admit_request(state, caller, connection, use_case, body.size_hint().exact()).await
@@ -90,7 +90,8 @@ pub async fn receive_request<T: Send + 'static>(
         let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
         let name = permit.clone().run_parser(body.clone(), usize::MAX, |body| Ok(read_model_name(body))).await?;
         let model = select_model(&*state.backend, name, use_case).await?;
-        let (request, size) = resolve_and_parse_body(state, &tracker.request, permit, body, model, parse_body).await?;
+        let (request, size) =
+            resolve_and_parse_body(state, &tracker.request, permit, (body, syntax), model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)
     };
@@ -112,14 +113,16 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
     state: &ApiState,
     request: &OpenRequest,
     permit: BodyPermit<'_>,
-    body: Bytes,
+    (body, syntax): (Bytes, AttachmentSyntax),
     model: Arc<ServedModel>,
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
     request.record_model_name(&model.name);
     let max_value_count = MIN_VALUE_LIMIT.max(model.context_tokens as usize + PARAMETER_VALUE_COUNT);
-    let attachments = match may_have_attachments(&body) {
-        true => permit.clone().run_parser(body.clone(), max_value_count, find_attachments).await?,
+    let attachments = match syntax.may_have_attachments(&body) {
+        true => {
+            permit.clone().run_parser(body.clone(), max_value_count, move |body| syntax.find_attachments(body)).await?
+        }
         false => AttachmentList::default(),
     };
     let max_text_bytes = get_max_text_bytes(model.context_tokens);

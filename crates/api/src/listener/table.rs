@@ -63,7 +63,7 @@ struct Usage {
     /// The time from which any new connection may evict this one, unless `is_protected`.
     eviction_time: Instant,
     is_protected: bool,
-    /// The response consists of server-sent events.
+    /// The response has a `StreamFormat`.
     is_stream: bool,
     request: Option<Arc<OpenRequest>>,
 }

@@ -19,15 +19,20 @@ pub async fn extract_document_text(
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Result<Json<Value>, ApiError> {
-    let (response, mut tracker) =
-        receive_request(&state, &caller, &connection, (body, ModelUse::Generation), |body, _, _| {
+    let (response, mut tracker) = receive_request(
+        &state,
+        &caller,
+        &connection,
+        (body, ModelUse::Generation, crate::attachments::AttachmentSyntax::Parts),
+        |body, _, _| {
             let fields = super::body::parse_body(&body.json)?;
             let part_text = fields.get_value("input")[0]["content"][0]["text"].as_str();
             let (text, _) = (part_text.and_then(|text| text.split_once('\n')?.1.rsplit_once('\n')))
                 .ok_or_else(|| fields.build_error("input", "expected a message with a document"))?;
             Ok((json!({"text": text}), RequestSize { prompt_tokens: 0, byte_count: text.len() as u64 }))
-        })
-        .await?;
+        },
+    )
+    .await?;
     tracker.outcome = "extracted";
     Ok(Json(response))
 }

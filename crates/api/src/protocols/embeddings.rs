@@ -1,7 +1,8 @@
-//! OpenAI's `/v1/embeddings`.
+//! OpenAI's `/v1/embeddings`, and Ollama's `/api/embed` and `/api/embeddings`.
 
 use super::body::parse_body;
 use super::fields::Fields;
+use crate::attachments::AttachmentSyntax;
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
 use crate::intake::{RequestSize, receive_request};
@@ -13,9 +14,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, post};
 use futures::future::OptionFuture;
 use serde::Serialize;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// OpenAI's limits.
@@ -25,7 +28,16 @@ const MAX_TOKEN_COUNT: usize = 300_000;
 const JSON_VALUE_BYTES: usize = 13;
 const BASE64_VALUE_BYTES: usize = 11;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EmbeddingFormat {
+    OpenAi,
+    Ollama,
+    /// Ollama's earlier route, for one text.
+    OllamaSingle,
+}
+
 struct EmbeddingRequest {
+    format: EmbeddingFormat,
     model: Arc<ServedModel>,
     sequences: Vec<Vec<u32>>,
     token_count: usize,
@@ -55,19 +67,38 @@ enum Vector {
     Base64(String),
 }
 
-pub async fn create_embeddings(
-    State(state): State<Arc<ApiState>>,
-    Extension(caller): Extension<Caller>,
-    Extension(connection): Extension<Arc<Connection>>,
+#[derive(Serialize)]
+struct OllamaEmbeddings {
+    model: String,
+    embeddings: Vec<Vec<f32>>,
+    prompt_eval_count: usize,
+}
+
+pub fn build_route(format: EmbeddingFormat) -> MethodRouter<Arc<ApiState>> {
+    post(move |State(state), Extension(caller), Extension(connection), body| {
+        create_embeddings(format, state, caller, connection, body)
+    })
+}
+
+async fn create_embeddings(
+    format: EmbeddingFormat,
+    state: Arc<ApiState>,
+    caller: Caller,
+    connection: Arc<Connection>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, name), mut tracker) =
-        receive_request(&state, &caller, &connection, (body, ModelUse::Embedding), |body, model, _| {
+    let ((request, name), mut tracker) = receive_request(
+        &state,
+        &caller,
+        &connection,
+        (body, ModelUse::Embedding, AttachmentSyntax::Parts),
+        move |body, model, _| {
             let name = model.build_resolved_name(&body.json);
-            let (request, size) = parse_request(parse_body(&body.json)?, model)?;
+            let (request, size) = parse_request(format, parse_body(&body.json)?, model)?;
             Ok(((request, name), size))
-        })
-        .await?;
+        },
+    )
+    .await?;
     tracker.set_running(true);
     tracker.request.record_encoding_start();
     let open_request = tracker.request.clone();
@@ -90,10 +121,18 @@ pub async fn create_embeddings(
     send_line_feeds_until(&open_request, response).await
 }
 
-fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(EmbeddingRequest, RequestSize), ApiError> {
+fn parse_request(
+    format: EmbeddingFormat,
+    mut fields: Fields,
+    model: Arc<ServedModel>,
+) -> Result<(EmbeddingRequest, RequestSize), ApiError> {
     let (tokenizer, prompt, vector_length) =
         model.embedding.as_ref().expect("the request has selected an embedding model");
-    let inputs = match fields.take_required("input")? {
+    let input = match format {
+        EmbeddingFormat::OllamaSingle => Value::String(fields.take_required("prompt")?),
+        _ => fields.take_required("input")?,
+    };
+    let inputs = match input {
         Value::Array(inputs) => inputs,
         input => vec![input],
     };
@@ -107,13 +146,25 @@ fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(Embeddi
             fields.build_error("input", format!("expected 1 to {MAX_INPUT_COUNT} strings, got {}", texts.len()))
         );
     }
-    let uses_base64 = !fields.get_value("encoding_format").is_null()
-        && fields.take_choice("encoding_format", &["float", "base64"])? == "base64";
     fields.require_neutral("dimensions", &json!(vector_length))?;
-    fields.refuse_remaining(&["model", "user"])?;
+    let (mut uses_base64, mut truncates) = (false, false);
+    if format == EmbeddingFormat::OpenAi {
+        uses_base64 = !fields.get_value("encoding_format").is_null()
+            && fields.take_choice("encoding_format", &["float", "base64"])? == "base64";
+        fields.refuse_remaining(&["model", "user"])?;
+    } else {
+        truncates = fields.take_optional("truncate")? == Some(true);
+        // No option of Ollama changes a vector.
+        fields.refuse_remaining(&["model", "options", "keep_alive"])?;
+    }
     let (mut sequences, mut token_count) = (Vec::new(), 0);
     for (index, text) in texts.into_iter().enumerate() {
-        let tokens = tokenizer.encode_text(&[prompt, text].concat());
+        let mut tokens = tokenizer.encode_text(&[prompt, text].concat());
+        if truncates && tokens.len() > model.context_tokens as usize {
+            // The last token is the separator.
+            tokens.drain(model.context_tokens as usize - 1..tokens.len() - 1);
+            tokens.shrink_to_fit();
+        }
         if tokens.len() > model.context_tokens as usize {
             let reason = format!(
                 "it has {} tokens, and the maximum context length of {} is {} tokens; use smaller chunks",
@@ -135,7 +186,7 @@ fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(Embeddi
     let value_bytes = size_of::<f32>() + if uses_base64 { BASE64_VALUE_BYTES } else { JSON_VALUE_BYTES };
     let byte_count = token_count * size_of::<u32>() + sequences.len() * vector_length * value_bytes;
     let size = RequestSize { prompt_tokens: token_count as u32, byte_count: byte_count as u64 };
-    Ok((EmbeddingRequest { vector_length: *vector_length, model, sequences, token_count, uses_base64 }, size))
+    Ok((EmbeddingRequest { format, vector_length: *vector_length, model, sequences, token_count, uses_base64 }, size))
 }
 
 /// A shortened vector is normalized again.
@@ -156,9 +207,20 @@ impl EmbeddingRequest {
             ),
             false => Vector::Values(values),
         };
-        let vectors = vectors.into_iter().map(|values| truncate_vector(values, self.vector_length));
-        let data = vectors.map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
-        let usage = json!({"prompt_tokens": self.token_count, "total_tokens": self.token_count});
-        Json(EmbeddingList { data: data.collect(), model: self.model.name.clone(), usage }).into_response()
+        let mut vectors = vectors.into_iter().map(|values| truncate_vector(values, self.vector_length));
+        let model = self.model.name.clone();
+        match self.format {
+            EmbeddingFormat::OpenAi => {
+                let data =
+                    vectors.map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
+                let usage = json!({"prompt_tokens": self.token_count, "total_tokens": self.token_count});
+                Json(EmbeddingList { data: data.collect(), model, usage }).into_response()
+            }
+            EmbeddingFormat::Ollama => {
+                Json(OllamaEmbeddings { model, embeddings: vectors.collect(), prompt_eval_count: self.token_count })
+                    .into_response()
+            }
+            EmbeddingFormat::OllamaSingle => Json(BTreeMap::from([("embedding", vectors.next())])).into_response(),
+        }
     }
 }

@@ -38,6 +38,10 @@ impl Fields {
         self.values.get(name).unwrap_or(&Value::Null)
     }
 
+    pub fn insert_value(&mut self, name: &str, value: Value) {
+        self.values.insert(name.to_owned(), value);
+    }
+
     pub fn take_optional<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, ApiError> {
         let value = self.values.remove(name).unwrap_or_default();
         serde_json::from_value(value).map_err(|error| self.build_error(name, error))

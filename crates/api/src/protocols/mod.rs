@@ -12,6 +12,7 @@ mod exact_arguments;
 mod fields;
 mod messages;
 mod models;
+mod ollama;
 mod parameters;
 mod responses;
 mod result_parts;
@@ -19,6 +20,7 @@ mod result_parts;
 pub use body::replace_lone_surrogates;
 use responses::Responses;
 
+use crate::attachments::AttachmentSyntax;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::generation::{BodyParser, Choices, Completion, Encoder, Resubmission, build_response};
@@ -35,12 +37,15 @@ use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
+use embeddings::EmbeddingFormat;
 use fields::Fields;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
 trait Protocol: Clone + Send + Sync + 'static {
     type Encoder: Encoder;
+
+    const ATTACHMENT_SYNTAX: AttachmentSyntax = AttachmentSyntax::Parts;
 
     fn parse_request(
         &self,
@@ -57,12 +62,18 @@ pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
         .route("/v1/responses", serve_protocol(Responses { item_cache: state.item_cache.clone() }))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
-        .route("/v1/embeddings", post(embeddings::create_embeddings))
+        .route("/v1/embeddings", embeddings::build_route(EmbeddingFormat::OpenAi))
+        .route("/api/chat", serve_protocol(ollama::Endpoint::Chat))
+        .route("/api/generate", serve_protocol(ollama::Endpoint::Generate))
+        .route("/api/embed", embeddings::build_route(EmbeddingFormat::Ollama))
+        .route("/api/embeddings", embeddings::build_route(EmbeddingFormat::OllamaSingle))
         .route("/chat/document", post(document_route::extract_document_text))
 }
 
-pub fn build_model_router() -> Router<Arc<ApiState>> {
-    Router::new().route("/v1/models", get(models::list_models)).route("/v1/models/{*name}", get(models::get_model))
+pub fn build_model_router(state: &Arc<ApiState>) -> Router<Arc<ApiState>> {
+    ollama::build_model_router(state)
+        .route("/v1/models", get(models::list_models))
+        .route("/v1/models/{*name}", get(models::get_model))
 }
 
 fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
@@ -78,8 +89,10 @@ fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
 pub async fn convert_errors(request: axum::extract::Request, next: Next) -> Response {
     let is_anthropic =
         request.uri().path().starts_with("/v1/messages") || request.headers().contains_key("anthropic-version");
+    let is_ollama = request.uri().path().starts_with("/api/");
     let response = next.run(request).await;
     match response.extensions().get::<ApiError>() {
+        Some(error) if is_ollama => replace_body(ollama::build_error_body(error), response),
         Some(error) if is_anthropic => replace_body(messages::build_error_body(error), response),
         _ => response,
     }
@@ -90,8 +103,8 @@ fn replace_body(body: Value, mut response: Response) -> Response {
     response.map(|_| body.to_string().into())
 }
 
-async fn generate_response(
-    protocol: impl Protocol,
+async fn generate_response<P: Protocol>(
+    protocol: P,
     state: &Arc<ApiState>,
     caller: &Caller,
     connection: &Connection,
@@ -101,14 +114,19 @@ async fn generate_response(
     let parse_body: BodyParser = Arc::new(move |bytes, model, caller| {
         Ok(later_protocol.parse_request(body::parse_body(bytes)?, model, caller)?.0)
     });
-    let ((request, encoder, body), tracker) =
-        receive_request(state, caller, connection, (body, ModelUse::Generation), move |body, model, caller| {
+    let ((request, encoder, body), tracker) = receive_request(
+        state,
+        caller,
+        connection,
+        (body, ModelUse::Generation, P::ATTACHMENT_SYNTAX),
+        move |body, model, caller| {
             let (request, encoder) = protocol.parse_request(body::parse_body(&body.json)?, &model, caller)?;
             let request = request.validate_request(body, model, caller)?;
             let size = RequestSize::new(&request, encoder.count_retained_bytes() + body.original.len())?;
             Ok(((request, encoder, body.original.clone()), size))
-        })
-        .await?;
+        },
+    )
+    .await?;
     let (encoder_bytes, mut trackers) = (encoder.count_retained_bytes(), vec![tracker]);
     for _ in 1..encoder.count_choices() {
         let open_request = state.open_requests.open_request(caller, state.capacity.request_count)?;
@@ -127,7 +145,15 @@ async fn generate_response(
         let charge =
             OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
         let (state, caller, body, parse_body) = (state.clone(), caller.clone(), body.clone(), parse_body.clone());
-        let resubmission = Resubmission { state, caller, body, parse_body, encoder_bytes, attempt_count: 0 };
+        let resubmission = Resubmission {
+            state,
+            caller,
+            body,
+            parse_body,
+            attachment_syntax: P::ATTACHMENT_SYNTAX,
+            encoder_bytes,
+            attempt_count: 0,
+        };
         Completion::new(request, events, tracker, charge, resubmission)
     });
     let choices = Choices::new(completions.collect());
@@ -141,10 +167,16 @@ async fn count_message_tokens(
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Result<Json<Value>, ApiError> {
-    let result = receive_request(&state, &caller, &connection, (body, ModelUse::Generation), |body, model, caller| {
-        let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;
-        Ok((request.count_prompt_tokens(&body.images, &model)?, RequestSize::default()))
-    });
+    let result = receive_request(
+        &state,
+        &caller,
+        &connection,
+        (body, ModelUse::Generation, AttachmentSyntax::Parts),
+        |body, model, caller| {
+            let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;
+            Ok((request.count_prompt_tokens(&body.images, &model)?, RequestSize::default()))
+        },
+    );
     let (token_count, mut tracker) = result.await?;
     tracker.outcome = "counted";
     Ok(Json(json!({"input_tokens": token_count})))

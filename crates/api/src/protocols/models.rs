@@ -58,7 +58,7 @@ pub async fn get_model(
 }
 
 /// The default model is the first.
-fn describe_served_models(state: &ApiState) -> impl Iterator<Item = ModelDescription> + use<> {
+pub fn describe_served_models(state: &ApiState) -> impl Iterator<Item = ModelDescription> + use<> {
     state
         .backend
         .get_model()

@@ -83,6 +83,27 @@ async fn every_chat_stream_has_an_event_during_a_long_call() {
 }
 
 #[tokio::test]
+async fn ollama_stream_has_empty_responses_instead_of_comments_and_keeps_the_digits_of_a_call() {
+    let mut fixture = Fixture::start_server(None).await;
+    let body = build_chat(json!({"tools": [{"type": "function", "function": {"name": "f"}}]}));
+    let (job, response) = fixture.start_job("/api/chat", body).await;
+    job.send_events([GenerationEvent::Queued { position: 9 }]).await;
+    advance_clock(Duration::from_secs(10)).await;
+    let mut response = timeout(READ_TIMEOUT, response).await.unwrap();
+    let heartbeat: Value = read_available_text(&mut response).await.parse().unwrap();
+    assert_eq!((&heartbeat["message"]["content"], &heartbeat["done"]), (&json!(""), &json!(false)));
+    job.send_events(
+        job.build_answer(
+            r#"<tool_call>{"name": "f", "arguments": {"id": 123456789012345678901234567890}}</tool_call>"#,
+        ),
+    )
+    .await;
+    let text = response.text().await.unwrap();
+    assert!(text.contains(r#""arguments":{"id":123456789012345678901234567890}"#), "{text}");
+    assert_eq!(text.lines().map(|line| line.parse::<Value>().unwrap()).next_back().unwrap()["done_reason"], "stop");
+}
+
+#[tokio::test]
 async fn omitted_reasoning_does_not_postpone_the_keep_alive() {
     let mut fixture = Fixture::start_server(None).await;
     let body = build_chat(json!({"stream": true, "thinking": {"type": "adaptive", "display": "omitted"}}));

@@ -70,6 +70,54 @@ async fn one_conversation_gives_one_request_in_every_protocol() {
 }
 
 #[tokio::test]
+async fn ollama_translates_to_the_same_request_as_chat_completions() {
+    let mut fixture = Fixture::start_server(None).await;
+    let options =
+        json!({"seed": 1, "temperature": 0.5, "top_k": 3, "repeat_penalty": 1.2, "num_predict": 9, "num_ctx": 2048});
+    let tools = json!(["f", "g"].map(|name| json!({"type": "function", "function": {"name": name}})));
+    let (system, question) = (json!({"role": "system", "content": "S"}), json!({"role": "user", "content": "Q"}));
+    let build_call = |id: Value, name| json!({"id": id, "function": {"name": name, "arguments": {"a": 1}}});
+    let history = json!([
+        question,
+        {"role": "assistant", "reasoning_content": "T", "tool_calls": [build_call("1".into(), "f"), build_call("2".into(), "g")]},
+        {"role": "tool", "tool_call_id": "2", "content": "G"},
+        {"role": "tool", "tool_call_id": "1", "content": "F"},
+    ]);
+    let ollama_history = json!([
+        question,
+        {"role": "assistant", "thinking": "T", "tool_calls": [build_call(Value::Null, "f"), build_call(Value::Null, "g")]},
+        {"role": "tool", "tool_name": "g", "content": "G"},
+        {"role": "tool", "content": "F"},
+    ]);
+    for (path, mut body, openai_path, mut openai_body) in [
+        (
+            "/api/chat",
+            json!({"messages": ollama_history, "tools": tools}),
+            CHAT_PATH,
+            json!({"messages": history, "tools": tools}),
+        ),
+        (
+            "/api/generate",
+            json!({"system": "S", "prompt": "Q", "think": false, "format": "json"}),
+            CHAT_PATH,
+            json!({"messages": [system, question], "enable_thinking": false, "response_format": {"type": "json_object"}}),
+        ),
+        ("/api/generate", json!({"prompt": "Q", "raw": true}), crate::TEXT_PATH, json!({"prompt": "Q"})),
+    ] {
+        body["options"] = options.clone();
+        for name in ["seed", "temperature", "top_k", "repeat_penalty"] {
+            openai_body[name] = options[name].clone();
+        }
+        openai_body["max_tokens"] = 9.into();
+        let (request, expected) = (
+            fixture.start_job(path, body).await.0.request,
+            fixture.start_job(openai_path, openai_body).await.0.request,
+        );
+        assert_eq!(request, expected, "{path}");
+    }
+}
+
+#[tokio::test]
 async fn every_stream_has_progress_comments_and_ends_cleanly_only_if_complete() {
     let mut fixture = Fixture::start_server(None).await;
     let progress = PrefillProgress { processed_tokens: 1, prompt_tokens: 9, remaining_seconds: Some(2.5) };

@@ -2,6 +2,8 @@
 
 mod response;
 
+pub use response::build_chat_entry;
+
 use super::chat_input::{self, Conversation};
 use super::fields::Fields;
 use super::{Protocol, parameters};
@@ -35,7 +37,10 @@ impl Protocol for Endpoint {
         let includes_usage =
             fields.take_object_or_empty("stream_options")?.take_optional("include_usage")?.unwrap_or(false);
         let choice_count = fields.take_in_range("n", 1..=MAX_CHOICE_COUNT)?.unwrap_or(1);
-        let top_logprob_count = take_top_logprob_count(&mut fields, *self)?;
+        let top_logprob_count = match self {
+            Self::Chat => take_top_logprob_count(&mut fields)?,
+            Self::Text => fields.take_in_range("logprobs", 0..=MAX_TOP_LOGPROB_COUNT)?,
+        };
         let max_tokens = parameters::take_max_tokens(&mut fields, &["max_tokens", "max_completion_tokens"])?;
         let (input_name, input, max_tokens) = match self {
             Self::Chat => ("messages", take_chat_input(&mut fields)?, max_tokens),
@@ -48,10 +53,7 @@ impl Protocol for Endpoint {
     }
 }
 
-fn take_top_logprob_count(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u8>, ApiError> {
-    if endpoint == Endpoint::Text {
-        return fields.take_in_range("logprobs", 0..=MAX_TOP_LOGPROB_COUNT);
-    }
+pub fn take_top_logprob_count(fields: &mut Fields) -> Result<Option<u8>, ApiError> {
     let count = fields.take_in_range("top_logprobs", 0..=MAX_TOP_LOGPROB_COUNT)?.unwrap_or(0);
     let is_requested = fields.take_optional("logprobs")?.unwrap_or(false);
     if count > 0 && !is_requested {
@@ -75,13 +77,18 @@ fn take_prompt(fields: &mut Fields, model: &ServedModel) -> Result<Input, ApiErr
     Ok(Input::Tokens(tokens))
 }
 
-fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
+pub fn take_tools(fields: &mut Fields) -> Result<Vec<Value>, ApiError> {
     let tools: Vec<Value> = fields.take_optional("tools")?.unwrap_or_default();
     // The template prints the definitions as the client wrote them, so a copy is validated.
     fields.convert_objects("tools", tools.clone(), |mut tool| {
         tool.require_neutral("type", &json!("function"))?;
         chat_input::convert_function(&mut tool.take_required_object("function")?, "parameters")
     })?;
+    Ok(tools)
+}
+
+fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
+    let tools = take_tools(fields)?;
     let conversation = Conversation {
         messages: label_users(fields.take_objects("messages", convert_message)?),
         boundaries: None,

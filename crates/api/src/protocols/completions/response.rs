@@ -249,7 +249,7 @@ fn build_logprobs(endpoint: Endpoint, completion: &Completion, output: &Output) 
     logprobs
 }
 
-fn build_chat_entry(model: &ServedModel, token: &SampledToken) -> Value {
+pub fn build_chat_entry(model: &ServedModel, token: &SampledToken) -> Value {
     let build_entry = |id, logprob: f32| {
         let bytes = model.tokenizer.get_token_bytes(id);
         json!({"token": format_token(bytes), "logprob": logprob.max(MIN_LOGPROB), "bytes": bytes})
