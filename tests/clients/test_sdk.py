@@ -103,7 +103,7 @@ def test_sampling_parameters_take_effect():
 
 def test_errors_become_the_matching_exceptions():
     with pytest.raises(openai.BadRequestError) as error:
-        generate_text(n=2)
+        generate_text(n=17)
     assert error.value.param == "n"
     with pytest.raises(openai.BadRequestError) as error:
         create_chat(cluster, "long " * 1000, stream=True)
