@@ -9,6 +9,7 @@ the day; `docs/` has the current ones.
 - [The baseline](baseline.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Groups on separate machines](groups-measured.md)
+- [How the members of a group work together](group-execution.md)
 - [What an independent check of the finished code found](independent-check.md)
 - [Changed tests of the fixes after aaf55d4e, and their second readers](changed-tests.md)
 

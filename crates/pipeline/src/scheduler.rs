@@ -111,8 +111,10 @@ impl SchedulerConfig {
             chain.get_max_session_count().min(buffered_count).min(states.map_or(u32::MAX, |states| states.state_count));
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
         let group_count = list_groups(&chain.stages).count();
-        let count_prompt_rows = |group_count| {
-            count_window_rows(profile.max_batch_rows, group_count).saturating_sub(max_session_count).max(chunk_rows)
+        // A group of several members computes one chunk while the sums of another travel.
+        let chunk_count: usize = list_groups(&chain.stages).map(|members| members.len().min(2)).sum();
+        let count_prompt_rows = |chunk_count| {
+            count_window_rows(profile.max_batch_rows, chunk_count).saturating_sub(max_session_count).max(chunk_rows)
         };
         Self {
             epoch: chain.epoch,
@@ -126,10 +128,10 @@ impl SchedulerConfig {
             vocabulary_size,
             chunk_rows,
             chunk_cost: ChunkCost::from_profile(profile),
-            window_rows: count_prompt_rows(group_count),
+            window_rows: count_prompt_rows(chunk_count),
             buffer_rows: count_prompt_rows(1),
             group_count,
-            session_chunk_count: group_count + group_count / 4 + 1,
+            session_chunk_count: chunk_count + chunk_count / 4 + 1,
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
             has_prediction_layer: chain.has_prediction_layer(),

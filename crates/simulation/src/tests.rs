@@ -134,8 +134,8 @@ fn group_divides_the_reads_of_a_lone_token_and_adds_two_exchanges_for_each_layer
     let (layout, _) = plan_twenty("--model=synthetic:studio,layers=4 --stages=fast-0+fast-1+fast-2+fast-3=4");
     let run = simulate_burst(&layout, 1, (32, 200), 0).unwrap();
     let read_seconds = (4.0 * 418e6 + layout.profile.head.shared_read_bytes as f64) / (4.0 * 95e9);
-    // A work reaches the last member after three hops. Eight exchanges, the logits and the token take one each.
-    let expected_seconds = read_seconds + 13.0 * 2.5e-3;
+    // A work reaches the last member after one hop. Eight exchanges, the logits and the token take one each.
+    let expected_seconds = read_seconds + 11.0 * 2.5e-3;
     let seconds = LoadSummary::from_records(&run.records, 1).gap_seconds.p50;
     assert!((1.0..1.2).contains(&(seconds / expected_seconds)), "{seconds} s, expected {expected_seconds} s");
 }

@@ -25,6 +25,9 @@ pub const BLOCK_COUNT: u32 = 2;
 const MEDIAN_STEP_FACTOR: f32 = 1.05;
 const MIN_EXCHANGE_SECONDS: f32 = 1e-5;
 
+/// Interleaving must gain this multiple of its cost, since it also lengthens the exchanges that are measured.
+const INTERLEAVING_MARGIN: f32 = 2.0;
+
 pub(super) struct GroupState {
     /// From the end of this member's block to the arrival of the last contribution, for decode jobs.
     exchange_seconds: f32,
@@ -132,7 +135,7 @@ impl JobQueue {
             let later_batch_count = jobs.len().div_ceil(row_limit).max(1);
             let block_seconds =
                 self.solo_pass_seconds * policy.get_time_factor(row_limit.min(jobs.len()).max(1) as u32);
-            if exchange_seconds * (1 + later_batch_count) as f32 <= block_seconds {
+            if exchange_seconds * (1 + later_batch_count) as f32 <= INTERLEAVING_MARGIN * block_seconds {
                 return Preference::Wait;
             }
         }

@@ -52,7 +52,7 @@ impl TestStage {
 
 #[test]
 fn another_session_runs_during_an_exchange_only_if_exchanges_are_long() {
-    for (exchange_time, expected) in [(LAYER_TIME / 4, None), (LAYER_TIME * 3 / 4, Some((0, vec![1])))] {
+    for (exchange_time, expected) in [(LAYER_TIME / 2, None), (LAYER_TIME * 3 / 2, Some((0, vec![1])))] {
         let mut stage = create_member(2, EXPERTS);
         stage.measure_exchanges(exchange_time);
         stage.push_decode_rows(&[0, 1], 1);

@@ -44,7 +44,7 @@ fn window_and_chunks_in_flight_follow_the_groups_and_the_buffer_does_not() {
             SchedulerConfig::new(&Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages }, &profile, 4);
         (config.window_rows.div_ceil(100), config.buffer_rows.div_ceil(100), config.session_chunk_count)
     };
-    assert_eq!([1, 4, 20].map(build_config), [(27, 6, 26), (8, 6, 7), (6, 6, 2)]);
+    assert_eq!([1, 4, 20].map(build_config), [(27, 6, 26), (14, 6, 13), (6, 6, 3)]);
 }
 
 #[test]
