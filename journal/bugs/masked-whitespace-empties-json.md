@@ -1,6 +1,6 @@
 # A response format turned indented JSON into `{}`
 
-Status: fixed for indentation, and partly for raw whitespace in a string.
+Status: fixed.
 
 **Found by** a model-run tester, at 910bf054, with SmolLM2-135M.
 
@@ -8,12 +8,12 @@ Status: fixed for indentation, and partly for raw whitespace in a string.
 
 **Cause.** A response had to be on one line, so the likely line feed was masked. The best remaining token was often the closing bracket or quote.
 
-**Fix.** A response has the whitespace of a call's arguments, and the parser removes each line break with its indentation. Within a string, the token of an escape gets the logit of the raw whitespace, also with its indentation. In an answer to a request without tools, raw whitespace with 75% of the probability overrides the mask, and the parser escapes it.
+**Fix.** A response has the whitespace of a call's arguments, and the parser removes each line break with its indentation. Within a string, the token of an escape gets the logit of the raw whitespace, also with its indentation. Where the vocabulary has no such token, the mask allows the raw whitespace, and the parser escapes it, in answers and in calls.
 
 **Failed attempt.** Where the vocabulary has no token for the escape, a lone backslash got that logit. A model-run tester found that SmolLM2 then wrote `\"` for a tab, up to `max_tokens`. The matcher knows only the tokens, so it cannot force the letter after such a backslash.
 
-**Remainder.** With such a vocabulary, a string can still end early in a call, or if the model is less sure. The parser of calls takes a raw line feed for a string that was never closed, and so finds the next call. `raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape` and `raw_tab_in_a_response_is_escaped_whatever_its_logit` are the expected failures.
+**Second attempt, replaced.** Raw whitespace overrode the mask only with 75% of the probability, and only in an answer without tools, since the parser of calls took a raw line feed for a string that was never closed. It now reads on, and returns to that line feed only if the value does not become valid JSON. So the override and its switch in the grammar are gone.
 
 **Cost.** The removed whitespace counts as output tokens, and log-probabilities list it. A seed gives other text under a response format.
 
-**Tests.** `model_can_indent_a_response_that_arrives_on_one_line` in crates/chat/tests/chat/calls.rs, and `escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string` and `raw_whitespace_on_which_a_model_insists_is_escaped_in_a_response` in spellings.rs.
+**Tests.** `model_can_indent_a_response_that_arrives_on_one_line` in crates/chat/tests/chat/calls.rs, and `escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string` and the tests `raw_*` in spellings.rs.

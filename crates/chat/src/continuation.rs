@@ -2,7 +2,7 @@
 //! has the start of a call as the end of a message's text.
 
 use super::call_writer::write_calls;
-use super::harmony::{CUT_COMMENTARY_MARKER, ReplyStart};
+use super::harmony::{CUT_COMMENTARY_MARKERS, ReplyStart};
 use super::history::{self, CallEncoding, get_content};
 use super::renderer::Renderer;
 use super::{ChatInput, escape, harmony};
@@ -111,7 +111,7 @@ pub fn write_harmony_reply(
             ReplyStart::InCall,
             call,
         )
-    } else if get_content(input.messages.last()?).ends_with(CUT_COMMENTARY_MARKER) {
+    } else if input.messages.last().is_some_and(ends_in_commentary) {
         let text = harmony::write_reply(&reasoning, "", &harmony::write_commentary(get_content(message)));
         (text, ReplyStart::InCommentary, String::new())
     } else {
@@ -119,6 +119,10 @@ pub fn write_harmony_reply(
         (harmony::write_reply(&reasoning, "", &harmony::write_answer(answer)), ReplyStart::InAnswer, answer.to_owned())
     };
     Some(HarmonyReply { text, start, continued_text })
+}
+
+fn ends_in_commentary(message: &Value) -> bool {
+    CUT_COMMENTARY_MARKERS.iter().any(|marker| get_content(message).ends_with(marker))
 }
 
 /// The finished reasoning of a continued answer, where the template would omit it or write a second block.
@@ -184,11 +188,13 @@ fn split_unfinished_call(message: &Value, renderer: &Renderer, tokenizer: &Token
     Some([text.to_owned(), escape::escape_text_except(tokenizer, call, is_marker)])
 }
 
-/// Removes each `CUT_COMMENTARY_MARKER`, and each unfinished call whose continuation has returned the whole call. That
+/// Removes the `CUT_COMMENTARY_MARKERS`, and each unfinished call whose continuation has returned the whole call. That
 /// call is in the same message or the next one.
 pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> Cow<'a, [Value]> {
     let has_marker = |message: &Value| {
-        renderer.uses_harmony && message["role"] == "assistant" && get_content(message).contains(CUT_COMMENTARY_MARKER)
+        renderer.uses_harmony
+            && message["role"] == "assistant"
+            && CUT_COMMENTARY_MARKERS.iter().any(|marker| get_content(message).contains(marker))
     };
     let find_fragment = |message: &Value| {
         let text = Some(get_content(message)).filter(|_| message["role"] == "assistant")?;
@@ -209,7 +215,9 @@ pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> 
     };
     let mut messages = input.messages.clone();
     for message in messages.iter_mut().filter(|message| has_marker(message)) {
-        message["content"] = get_content(message).replace(CUT_COMMENTARY_MARKER, "").into();
+        for marker in CUT_COMMENTARY_MARKERS {
+            message["content"] = get_content(message).replace(marker, "").into();
+        }
     }
     messages.dedup_by(|message, previous| {
         let is_continuation = (get_content(message).is_empty() || message["reasoning_content"].is_null())

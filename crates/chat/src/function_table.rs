@@ -2,8 +2,8 @@
 //! unusual spelling of a call's head, so every call of a constrained function is validated.
 
 use super::ChatInput;
+use super::json_repair::{RepairMode, repair_json};
 use super::json_text::compact_json;
-use super::leading_zeros::replace_leading_zeros;
 use super::schema_validation::Validator;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -66,9 +66,8 @@ impl FunctionTable {
     /// since another one may expect a string there.
     pub fn compact_arguments(&self, name: &str, json: &str) -> Option<String> {
         let is_constrained = self.functions.get(name).is_some_and(|function| function.is_constrained);
-        let arguments =
-            if is_constrained { compact_json(&replace_leading_zeros(json, "")) } else { compact_json(json) };
-        arguments.filter(|json| json.starts_with('{'))
+        let mode = if is_constrained { RepairMode::WhitespaceAndZeros } else { RepairMode::Whitespace };
+        compact_json(&repair_json(json, mode)).filter(|json| json.starts_with('{'))
     }
 
     /// Why a call does not satisfy the request. `arguments` is a JSON object.

@@ -18,9 +18,9 @@ mod jinja;
 mod jinja_filters;
 mod jinja_modulo;
 mod json;
+mod json_repair;
 mod json_rules;
 mod json_text;
-mod leading_zeros;
 mod marker_parser;
 mod output_grammar;
 mod output_parser;
@@ -229,7 +229,7 @@ impl ChatTemplate {
                     .transpose()?;
                 grammar.iter_mut().for_each(add_prompt_numbers);
                 let parser = FormatParser::Harmony(HarmonyParser::new(input, start, &continued_text));
-                let output_parser = OutputParser::new(parser, input);
+                let output_parser = OutputParser::new(parser, input, &continued_text);
                 return Ok(ChatPrompt { tokens: encode_prompt(), image_indexes, output_parser, grammar });
             }
         };
@@ -255,7 +255,7 @@ impl ChatTemplate {
         Ok(ChatPrompt {
             tokens: encode_prompt(),
             image_indexes,
-            output_parser: OutputParser::new(FormatParser::Markers(Box::new(output_parser)), input),
+            output_parser: OutputParser::new(FormatParser::Markers(Box::new(output_parser)), input, ""),
             grammar,
         })
     }

@@ -9,9 +9,7 @@ use super::syntax::{quote_alternatives, quote_text, write_rules};
 use super::tagged_arguments::ArgumentTags;
 use super::{ChatError, ChatInput, ToolChoice};
 use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall};
-use layerpool_grammar::{
-    MAX_GRAMMAR_BYTES, MAX_SCHEMA_BYTES, THINK_END, THINK_START, allow_raw_whitespace, guard_reasoning,
-};
+use layerpool_grammar::{MAX_GRAMMAR_BYTES, MAX_SCHEMA_BYTES, THINK_END, THINK_START, guard_reasoning};
 use serde_json::Value;
 
 pub const MISSING_TOOL_MESSAGE: &str = "a tool call is required, and there is no tool";
@@ -60,10 +58,6 @@ pub fn check_schema_sizes(input: &ChatInput) -> Result<(), ChatError> {
 /// The expression for the answer. `None` if there is no response schema, or if the reply must be a call.
 pub fn add_response_schema(input: &ChatInput, json: &mut JsonRules) -> Result<Option<String>, ChatError> {
     let response_schema = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
-    // `ReplyValidator` escapes it in an answer. In a call, it shows that a string is not closed.
-    if input.tools.is_empty() && !input.continues_final_message {
-        allow_raw_whitespace(&mut json.rules);
-    }
     response_schema
         .map(|response| json.add_schema(&response.schema, response.is_strict, JsonStyle::Response))
         .transpose()

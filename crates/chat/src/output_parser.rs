@@ -44,8 +44,8 @@ pub(super) enum FormatParser {
 }
 
 impl OutputParser {
-    pub(super) fn new(format: FormatParser, input: &ChatInput) -> Self {
-        Self { format, validator: ReplyValidator::new(input) }
+    pub(super) fn new(format: FormatParser, input: &ChatInput, continued_answer: &str) -> Self {
+        Self { format, validator: ReplyValidator::new(input, continued_answer) }
     }
 
     /// The size of the schemas, of the tools' syntax and of what is kept of a continued message.

@@ -2,7 +2,7 @@
 
 use super::ChatInput;
 use super::ToolChoice;
-use super::leading_zeros::LeadingZeroFilter;
+use super::json_repair::{JsonRepairer, RepairMode};
 use super::output_parser::OutputEvent;
 use super::schema_validation::Validator;
 use serde::de::IgnoredAny;
@@ -12,7 +12,9 @@ pub struct ReplyValidator {
     /// As JSON text. `None` if the reply must be a call.
     response_schema: Option<String>,
     answer: String,
-    zero_filter: LeadingZeroFilter,
+    repairer: JsonRepairer,
+    /// Whether a part of the reply is in the prompt. Then only its strings are repaired, and nothing is checked.
+    is_continuation: bool,
     /// Whether only indentation follows the answer's last line break.
     is_in_indentation: bool,
     /// Whether the reply has a call or an error, which the parser has checked.
@@ -20,14 +22,19 @@ pub struct ReplyValidator {
 }
 
 impl ReplyValidator {
-    /// `None` if the reply is free, or if a part of it is in the prompt.
-    pub fn new(input: &ChatInput) -> Option<Self> {
+    /// `None` if the reply is free. `continued_answer` is its part in the prompt.
+    pub fn new(input: &ChatInput, continued_answer: &str) -> Option<Self> {
+        let is_continuation = input.continues_final_message;
+        let mut repairer =
+            JsonRepairer::new(if is_continuation { RepairMode::Whitespace } else { RepairMode::WhitespaceAndZeros });
+        repairer.push_text(continued_answer);
         let response = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
         let response_schema = response.map(|response| response.schema.to_string());
-        (input.has_forced_format() && !input.continues_final_message).then(|| Self {
+        input.has_forced_format().then(|| Self {
             response_schema,
             answer: String::new(),
-            zero_filter: LeadingZeroFilter::default(),
+            repairer,
+            is_continuation,
             is_in_indentation: false,
             has_call: false,
         })
@@ -37,7 +44,7 @@ impl ReplyValidator {
         self.response_schema.as_ref().map_or(0, String::len)
     }
 
-    /// Records `events`, and removes the answer's line breaks and the leading zeros of its numbers from them.
+    /// Records `events`, repairs the answer in them, and removes its line breaks.
     pub fn filter_events(&mut self, events: &mut Vec<OutputEvent>, is_final: bool) {
         for event in events.iter_mut() {
             match event {
@@ -49,24 +56,22 @@ impl ReplyValidator {
                 _ => self.has_call = true,
             }
         }
-        let last_text = if is_final { self.zero_filter.finish_text() } else { "" };
+        let last_text = if is_final { self.repairer.finish_text() } else { "" };
         self.answer += last_text;
         events.push(OutputEvent::Text(last_text.to_owned()));
         events.retain(|event| !matches!(event, OutputEvent::Text(text) if text.is_empty()));
     }
 
     fn filter_character(&mut self, character: &str) -> String {
-        if self.zero_filter.is_in_string() && matches!(character, "\n" | "\t" | "\r") {
-            return character.escape_default().collect();
-        }
-        self.is_in_indentation = character == "\n" || self.is_in_indentation && matches!(character, " " | "\t");
-        if self.is_in_indentation { String::new() } else { self.zero_filter.push_text(character, "") }
+        self.is_in_indentation = (character == "\n" && !self.repairer.is_in_string() && !self.is_continuation)
+            || self.is_in_indentation && matches!(character, " " | "\t");
+        if self.is_in_indentation { String::new() } else { self.repairer.push_text(character) }
     }
 
     /// The error of a reply that the model has ended.
     pub fn find_error(&self) -> Option<OutputEvent> {
         let schema_text = match &self.response_schema {
-            _ if self.has_call => return None,
+            _ if self.has_call || self.is_continuation => return None,
             None => return Some(OutputEvent::InvalidCall("it is malformed".to_owned())),
             Some(text) => text,
         };

@@ -1,6 +1,6 @@
 //! Reads the elements of a call from the start of a text that may still grow.
 
-use super::leading_zeros::replace_leading_zeros;
+use super::json_repair::{RepairMode, find_raw_line_feed, repair_json};
 use serde::de::IgnoredAny;
 
 /// Unfinished JSON is checked again when it has grown by this part of its length, which keeps the total time linear.
@@ -89,7 +89,15 @@ impl JsonScanner {
             return Err(Mismatch::Unfinished);
         }
         self.next_check_bytes = text.len() + text.len() / JSON_GROWTH_DIVISOR;
-        strip_checked_json(text)
+        let result = strip_checked_json(text);
+        let checked_bytes = match result {
+            Err(Mismatch::Malformed { remaining_bytes }) => text.len() - remaining_bytes,
+            Err(Mismatch::Unfinished) if is_final => text.len(),
+            _ => return result,
+        };
+        // Its string was never closed, so the next call may follow that line feed.
+        find_raw_line_feed(&text[..checked_bytes])
+            .map_or(result, |offset| Err(Mismatch::from_remaining_text(&text[offset..])))
     }
 
     fn is_closed(&self) -> bool {
@@ -98,11 +106,11 @@ impl JsonScanner {
 }
 
 fn strip_checked_json(text: &str) -> ScanResult<&str> {
-    // The parser decides on leading zeros. Another digit keeps the offsets.
-    let checked_text = replace_leading_zeros(text, "1");
+    // The parser decides on the repairs.
+    let checked_text = repair_json(text, RepairMode::Placeholders);
     let mut values = serde_json::Deserializer::from_str(&checked_text).into_iter::<IgnoredAny>();
     let Some(Err(error)) = values.next() else { return Ok(&text[values.byte_offset()..]) };
-    let line_offset: usize = text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
+    let line_offset: usize = checked_text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
     // serde_json reports a number that is cut after its sign or its point as invalid.
     match line_offset + error.column() {
         offset if error.is_eof() || offset >= text.len() => Err(Mismatch::Unfinished),

@@ -2,8 +2,8 @@
 
 use super::argument_type::{convert_text, find_other_reading, join_arguments};
 use super::function_table::FunctionTable;
+use super::json_repair::{RepairMode, repair_json};
 use super::json_text::{compact_json, convert_python_literal};
-use super::leading_zeros::replace_leading_zeros;
 use super::output_parser::{OutputEvent, Progress};
 use super::scanner::{Mismatch, ScanResult};
 use super::schema::FunctionSchema;
@@ -216,7 +216,7 @@ impl ToolParser {
                 Ok(OutputEvent::InvalidCall(format!("the argument {argument_name:?} of a call of {name:?} {reason}")))
             };
             let (json, other_json) = if field == Field::JsonValue {
-                (compact_json(&replace_leading_zeros(text, "")).ok_or(Refusal::Malformed)?, None)
+                (compact_json(&repair_json(text, RepairMode::WhitespaceAndZeros)).ok_or(Refusal::Malformed)?, None)
             } else if !tags.is_whole_value(text, &names, &function) {
                 return match is_masked {
                     true => build_error("has an unclosed tag of the model's call format, so its end is ambiguous"),
@@ -262,7 +262,8 @@ impl ToolParser {
 
     /// `json` is one call or an array of calls.
     fn parse_json_calls(&self, original_json: &str) -> Option<Vec<OutputEvent>> {
-        let json = &replace_leading_zeros(original_json, "");
+        let json = &repair_json(original_json, RepairMode::WhitespaceAndZeros);
+        let has_leading_zero = json.len() < repair_json(original_json, RepairMode::Whitespace).len();
         type Members<'a> = BTreeMap<String, &'a RawValue>;
         let calls = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(|call: Members| vec![call]));
         let parse_call = |mut call: Members| {
@@ -285,7 +286,7 @@ impl ToolParser {
                 }
             }
             let is_constrained = self.functions.get_function(&name).is_some_and(|function| function.is_constrained);
-            self.build_json_call(name, arguments).filter(|_| is_constrained || json.len() == original_json.len())
+            self.build_json_call(name, arguments).filter(|_| is_constrained || !has_leading_zero)
         };
         calls.ok()?.into_iter().map(parse_call).collect()
     }

@@ -1,4 +1,4 @@
-//! Lets a JSON string have `\/` and `\uXXXX`.
+//! Lets a JSON string have `\/`, `\uXXXX`, and unescaped line breaks and tabs, which the reader of the output must escape.
 //!
 //! llguidance allows `\u` for control characters only, so a model that starts `\u00fc` would be forced into one of them.
 //! Such escapes are therefore decoded before it sees them, and patterns, lengths and names apply to the characters.
@@ -19,19 +19,7 @@ const ESCAPED_RANGES: [RangeInclusive<u32>; 3] = [0x2F..=0x2F, 0x80..=0xD7FF, 0x
 const NUMBER_ENDS: &[u8] = b",}]\n<";
 /// The bytes that models write unescaped in a JSON string, each with its escape.
 const RAW_WHITESPACE: [(u8, &[u8]); 3] = [(b'\n', br"\n"), (b'\t', br"\t"), (b'\r', br"\r")];
-/// The Lark comment with which a grammar lets those override its mask.
-const RAW_WHITESPACE_COMMENT: &str = "// raw whitespace";
 const UNICODE_ESCAPE_BYTES: usize = 6;
-
-/// Lets a model that insists on an unescaped line break or tab write it in a JSON string of `grammar`. The reader of the
-/// output must escape it.
-pub fn allow_raw_whitespace(grammar: &mut String) {
-    grammar.extend([RAW_WHITESPACE_COMMENT, "\n"]);
-}
-
-pub fn is_raw_whitespace_allowed(grammar: &str) -> bool {
-    grammar.lines().any(|line| line == RAW_WHITESPACE_COMMENT)
-}
 
 /// `token` with the escapes of `RAW_WHITESPACE`. `None` unless it consists of those bytes and spaces, and has one.
 fn escape_whitespace(token: &[u8]) -> Option<Vec<u8>> {
@@ -109,12 +97,11 @@ pub struct EscapeDecoder {
     tokens: Arc<EscapeTokens>,
     state: EscapeState,
     position: Position,
-    allows_raw_whitespace: bool,
 }
 
 impl EscapeDecoder {
-    pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>, allows_raw_whitespace: bool) -> Self {
-        Self { matcher, tokens, state: EscapeState::Outside, position: Position::BeforeValue, allows_raw_whitespace }
+    pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>) -> Self {
+        Self { matcher, tokens, state: EscapeState::Outside, position: Position::BeforeValue }
     }
 
     pub fn compute_mask(&mut self) -> Result<SimpleVob, GrammarError> {
@@ -140,19 +127,21 @@ impl EscapeDecoder {
         self.matcher.get_error().map_or(Ok(mask), |error| Err(convert_error(error)))
     }
 
-    /// In a JSON string, each token of raw whitespace with the token of its first escape, if there is one. Without that
-    /// substitute, the next most likely token is often the closing quote. Also returns those that can override `mask`.
-    pub fn list_whitespace_alternatives(&mut self, mask: &SimpleVob) -> (Vec<(u32, u32)>, Vec<u32>) {
-        let (tokens, mut substitutes, mut overrides) = (self.tokens.clone(), Vec::new(), Vec::new());
+    /// In a JSON string, a masked token of raw whitespace would often leave the closing quote as the most likely one.
+    /// Returns each with the token of its first escape as its substitute, and adds those without one to `mask`.
+    pub fn allow_raw_whitespace(&mut self, mask: &mut SimpleVob) -> Vec<(u32, u32)> {
+        let (tokens, mut substitutes) = (self.tokens.clone(), Vec::new());
         let whitespace_tokens = if self.is_in_json_string() { &tokens.whitespace_tokens[..] } else { &[] };
-        for (id, text) in whitespace_tokens.iter().filter(|&&(id, _)| !mask.is_allowed(id)) {
+        for (id, text) in whitespace_tokens {
             let escape = Some(&text[..2]).filter(|escape| escape[0] == b'\\');
             let substitute_id = escape.and_then(|escape| tokens.environment.tok_trie().token_id(escape));
-            substitutes
-                .extend(substitute_id.filter(|&id| mask.is_allowed(id)).map(|substitute_id| (*id, substitute_id)));
-            overrides.extend((self.allows_raw_whitespace && self.accepts_text(text)).then_some(id));
+            match substitute_id.filter(|&id| mask.is_allowed(id)) {
+                _ if mask.is_allowed(*id) => {}
+                Some(substitute_id) => substitutes.push((*id, substitute_id)),
+                None => mask.set(*id as usize, self.accepts_text(text)),
+            }
         }
-        (substitutes, overrides)
+        substitutes
     }
 
     /// Whether the text ends outside an escape, in a JSON string that can have whitespace.
@@ -169,7 +158,8 @@ impl EscapeDecoder {
         if self.matcher.is_stopped() && !self.matcher.is_error() && trie.eos_tokens().contains(&id) {
             return Ok(());
         }
-        if let Some(text) = self.allows_raw_whitespace.then(|| escape_whitespace(trie.token(id))).flatten()
+        if let Some(text) = escape_whitespace(trie.token(id))
+            && !self.accepts_text(trie.token(id))
             && self.is_in_json_string()
         {
             return self.accept_verbatim_text(&text);

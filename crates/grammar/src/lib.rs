@@ -20,7 +20,6 @@ mod worker_client;
 mod worker_memory;
 mod worker_table;
 
-pub use escape_decoder::allow_raw_whitespace;
 pub use number_spellings::allow_number_spellings;
 pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text, is_format_marker};
 pub use reasoning_guard::guard_reasoning;

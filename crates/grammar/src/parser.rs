@@ -1,6 +1,6 @@
 //! The calls into llguidance.
 
-use super::escape_decoder::{EscapeDecoder, EscapeTokens, is_raw_whitespace_allowed};
+use super::escape_decoder::{EscapeDecoder, EscapeTokens};
 use super::number_override::{NumberOverride, WILDCARD_BYTES, list_number_tokens};
 use super::number_spellings::{add_number_spellings, list_number_spellings};
 use super::reasoning_guard::{ReasoningGuard, parse_guard_comment};
@@ -97,8 +97,7 @@ impl GrammarParserFactory {
         let (rules, continued_text) = grammar.split_once(CONTINUED_TEXT_SEPARATOR).unwrap_or((&grammar, ""));
         let continued_tokens = self.0.tok_env().tok_trie().greedy_tokenize(continued_text.as_bytes());
         grammar.truncate(rules.len());
-        let (guard_options, allows_raw_whitespace) =
-            (parse_guard_comment(&grammar), is_raw_whitespace_allowed(&grammar));
+        let guard_options = parse_guard_comment(&grammar);
         let matcher = Matcher::new(panic_utils::catch_unwind(AssertUnwindSafe(|| {
             let spellings = list_number_spellings(&grammar);
             let source = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
@@ -109,8 +108,7 @@ impl GrammarParserFactory {
         if let Some(error) = matcher.get_error() {
             return GrammarParser(Err(convert_error(error)));
         }
-        let (decoder, environment) =
-            (EscapeDecoder::new(matcher, self.1.clone(), allows_raw_whitespace), self.0.tok_env().clone());
+        let (decoder, environment) = (EscapeDecoder::new(matcher, self.1.clone()), self.0.tok_env().clone());
         let guard = guard_options.map(|(format, is_open)| ReasoningGuard::new(&decoder, format, is_open));
         GrammarParser(guard.transpose().and_then(|guard| {
             let mut state = ParserState { decoder, guard, numbers: NumberOverride::new(self.2.clone()), environment };
@@ -149,7 +147,7 @@ struct ParserState {
 impl ParserState {
     fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
         let mut mask = self.decoder.compute_mask()?;
-        let (mut substitutes, mut overrides) = self.decoder.list_whitespace_alternatives(&mask);
+        let mut substitutes = self.decoder.allow_raw_whitespace(&mut mask);
         if let Some(guard) = self.guard.as_mut().filter(|guard| guard.is_open()) {
             let (trie, allows_stop) = (self.environment.tok_trie(), guard.allows_stop());
             let end_token = trie.token_id(THINK_END.as_bytes()).filter(|&id| mask.is_allowed(id));
@@ -160,7 +158,7 @@ impl ParserState {
                 }
             }
         }
-        overrides.extend(self.numbers.update_mask(&mut self.decoder, self.environment.tok_trie(), &mut mask));
+        let overrides = self.numbers.update_mask(&mut self.decoder, self.environment.tok_trie(), &mut mask);
         Ok(TokenMask { words: mask.as_slice().to_vec(), substitutes, overrides })
     }
 

@@ -35,8 +35,10 @@ const COMMENTARY_HEADER: &str = "<|channel|>commentary";
 const ANSWER_HEADER: &str = "<|channel|>final";
 
 /// Ends a text that `max_tokens` has cut in commentary or after it. Only the client's copy of the text can carry the
-/// channel to a continuation.
-pub const CUT_COMMENTARY_MARKER: &str = "<|cut_commentary|>";
+/// channel to a continuation. Its characters are invisible, and no whitespace that a client would trim.
+const CUT_COMMENTARY_MARKER: &str = "\u{2063}\u{2060}";
+/// Clients' stored messages can have the second.
+pub const CUT_COMMENTARY_MARKERS: [&str; 2] = [CUT_COMMENTARY_MARKER, "<|cut_commentary|>"];
 
 /// Where in a reply the prompt ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -454,9 +454,14 @@ fn fragment_that_is_joined_with_its_whole_call_is_not_continued_again() {
 }
 
 #[test]
-#[should_panic(expected = "known bug cut-call-not-continued")]
-fn cut_commentary_has_only_the_text_of_the_model() {
+fn cut_commentary_shows_only_the_text_of_the_model() {
     let input = ChatInput { enable_thinking: None, ..build_find_input(json!({}), false) };
     let output = format!("{ANALYSIS}So{NEXT}<|channel|>commentary<|message|>Now");
-    assert_eq!(build_cut_message(HARMONY, &input, &output)["content"], "Now", "known bug cut-call-not-continued");
+    let mut message = build_cut_message(HARMONY, &input, &output);
+    let text = message["content"].as_str().unwrap().trim();
+    assert!(regex::Regex::new(r"^Now\p{Default_Ignorable_Code_Point}*$").unwrap().is_match(text), "{text}");
+    for content in [text.to_owned(), "Now<|cut_commentary|>".to_owned()] {
+        message["content"] = content.into();
+        assert!(render_template(HARMONY, &continue_message(&input, message.clone())).unwrap().ends_with(&output));
+    }
 }

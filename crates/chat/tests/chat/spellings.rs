@@ -188,8 +188,8 @@ fn escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string() {
     for (text, byte, expected) in [
         ("[\"a", b'\n', Some(256)),
         ("[\"<a", b'\n', Some(256)),
-        // The model could continue a lone backslash with any escape.
-        ("[\"a", b'\t', None),
+        // The model could continue a lone backslash with any escape, so the tab itself is allowed.
+        ("[\"a", b'\t', Some(b'\t'.into())),
         ("[\"a\\", b'\n', None),
         ("[\"a\"", b'\n', Some(b'\n'.into())),
     ] {
@@ -259,20 +259,49 @@ fn number_can_have_a_leading_zero_whatever_its_logit() {
 }
 
 #[test]
-#[should_panic(expected = "known bug masked-whitespace-empties-json")]
 fn raw_tab_in_a_response_is_escaped_whatever_its_logit() {
     let response_schema = Some(ResponseSchema { schema: json!({"type": "string"}), is_strict: true });
     let input = ChatInput { response_schema, ..Default::default() };
-    let events = parse_preferred_output("", &input, "\"a\tb\"", 1.0);
-    assert!(events.is_some(), "known bug masked-whitespace-empties-json");
+    let with_tools = ChatInput { tools: build_find_input(json!({}), true).tools, ..input.clone() };
+    for input in [&input, &with_tools] {
+        assert_eq!(parse_preferred_output("", input, "\"a\tb\"", 1.0), Some(vec![Text(r#""a\tb""#.into())]));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug masked-whitespace-empties-json")]
-fn raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape() {
-    let input = build_find_input(json!({"a": {"type": "string"}}), true);
-    let events = parse_preferred_output(MISTRAL_3, &input, "[TOOL_CALLS]find[ARGS]{\"a\": \"b\tc\"}", 7.0);
-    assert_eq!(events, Some(vec![build_call(json!({"a": "b\tc"}))]), "known bug masked-whitespace-empties-json");
+fn raw_whitespace_in_a_continued_response_is_escaped_only_in_its_strings() {
+    let input = ChatInput {
+        response_schema: Some(ResponseSchema { schema: json!({"type": "array"}), is_strict: true }),
+        messages: vec![
+            json!({"role": "user", "content": "Q"}),
+            json!({"role": "assistant", "content": "[\"a", "reasoning_content": "So"}),
+        ],
+        continues_final_message: true,
+        ..Default::default()
+    };
+    let events = parse_preferred_output(harmony::HARMONY, &input, "\tb\",\n\t0,\"\n\"]", 1.0);
+    assert_eq!(events, Some(vec![Text("\\tb\",\n\t0,\"\\n\"]".into())]));
+}
+
+#[test]
+fn raw_whitespace_in_a_call_is_escaped_without_a_token_for_its_escape() {
+    let (text, value) = ("[\"b\tc\r\n  d\"]", json!(["b\tc\r\n  d"]));
+    for tool_choice in [ToolChoice::Auto, ToolChoice::Required] {
+        let schema = json!({"a": {"type": "array", "items": {"type": "string"}}});
+        let input = ChatInput { tool_choice, enable_thinking: None, ..build_find_input(schema, true) };
+        for (source, output) in [
+            (MISTRAL_3, format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}")),
+            (HERMES, format!("<tool_call>\n{{\"name\": \"find\", \"arguments\": {{\"a\": {text}}}}}\n</tool_call>")),
+            (GLM, write_tagged_call(GLM, &[("a", text)])),
+            (harmony::HARMONY, format!("{}{{\"a\": {text}}}", harmony::CALL)),
+        ] {
+            let expected = Some(vec![build_call(json!({"a": value}))]);
+            assert_eq!(parse_preferred_output(source, &input, &output, 1.0), expected, "{output}");
+            let prompt = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap();
+            let characters = output.split_inclusive(|_| true).collect();
+            assert_eq!(Some(parse_pieces(&prompt.output_parser, characters)), expected, "{output}");
+        }
+    }
 }
 
 #[test]

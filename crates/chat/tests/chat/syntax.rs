@@ -3,6 +3,8 @@
 use super::*;
 use layerpool_grammar::tool_format::ToolFormat;
 use rand::seq::IndexedRandom;
+use regex::{Captures, Regex};
+use std::borrow::Cow;
 
 fn build_strict_input(tool_choice: ToolChoice) -> ChatInput {
     let (string, mut parameters) = (json!({"type": "string"}), build_schema());
@@ -42,6 +44,12 @@ fn split_randomly<'a>(mut text: &'a str, random: &mut impl Rng) -> Vec<&'a str> 
     std::iter::from_fn(split_next).collect()
 }
 
+fn escape_raw_whitespace(json: &str) -> Cow<'_, str> {
+    static STRING_PATTERN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*""#).unwrap());
+    STRING_PATTERN
+        .replace_all(json, |string: &Captures| string[0].replace('\n', r"\n").replace('\t', r"\t").replace('\r', r"\r"))
+}
+
 /// Reads an output with the knowledge of its calls, and so has no rule for where a value ends.
 struct Reader<'a>(&'a str);
 
@@ -56,7 +64,8 @@ impl Reader<'_> {
     fn skip_json(&mut self, expected: &Value, end: &str) -> Option<()> {
         let is_end = |&offset: &usize| {
             self.0.split_at_checked(offset).is_some_and(|(json, rest)| {
-                rest.starts_with(end) && json.parse::<Value>().is_ok_and(|value| value == *expected)
+                rest.starts_with(end)
+                    && escape_raw_whitespace(json).parse::<Value>().is_ok_and(|value| value == *expected)
             })
         };
         self.0 = &self.0[(1..=self.0.len()).find(is_end)? + end.len()..];
