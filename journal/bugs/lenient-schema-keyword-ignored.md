@@ -1,6 +1,6 @@
 # Output can violate an unsupported keyword of a schema that is not strict
 
-Status: partly fixed. The validator accepts what lies below 64 levels or beyond its step limit, as in an array of 10,000 values from an `enum` of 10,000. Any bound on its stack and its time leaves such answers. Failing them would also fail valid ones that the mask has checked, and was not tried. `violation_below_64_levels_fails_the_reply` and `violation_beyond_the_step_limit_fails_the_reply` are the expected failures.
+Status: partly fixed. The validator accepts what lies below the 127 levels that serde_json parses, or beyond its step limit, as in an array of 1,000 values from a union of 500 schemas. Any bound on its stack and its time leaves such answers. Failing them would also fail valid ones that the mask has checked, and was not tried. `violation_below_128_levels_fails_the_reply` and `violation_beyond_the_step_limit_fails_the_reply` are the expected failures.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H17.
 
@@ -16,9 +16,17 @@ The JSON Schema Test Suite, without its formats and remote references, has 3,244
 
 The cluster's test had accepted either outcome for a schema that is not strict. Once it compared the outcome with the answer's validity, it failed: one number beyond the range of a float, such as `133e318`, made the parser give up, and the whole answer pass (`number_beyond_the_range_of_a_float_does_not_disable_the_validation`).
 
-**Large enums.** Each value cost a step for every constant of its `enum`, so 1,000 values from 500 constants exhausted the steps, and a later violation passed. A comparison with a constant is far cheaper than the check of a schema, so 64 of them are now one step (`long_array_of_values_from_a_large_enum_is_validated`). The expected failure has larger sizes since.
+**Large enums.** Each value cost a step for every constant of its `enum`, so 1,000 values from 500 constants exhausted the steps, and a later violation passed. A comparison with a constant is far cheaper than the check of a schema, so 64 of them are now one step (`long_array_of_values_from_a_large_enum_is_validated`). An `enum` of more than 64 constants now has a hash index, so its size no longer counts. The depth was 64 (`violation_below_64_levels_fails_the_reply`).
 
-**Rejected.** The `jsonschema` crate has no option that bounds its steps or its depth, and this check runs in the node on a client's schema.
+**The `jsonschema` crate, tried and not kept.** Version 0.68, without its features for remote and file references, replaced the check of whole answers and calls, in the tests' own process.
+
+| Variant | Ordinary tests of crates/chat that failed, without three slow random ones |
+| --- | --- |
+| The client's schema as it is | 7 |
+| After a rewrite for `nullable`, capitalized types and overlapping `oneOf` members | 3: `\b` beside `é` differs from JavaScript's in two, and a repeated property passes in one |
+
+Both passed the two former expected failures. Two further rewrites would probably pass the rest, but the crate would replace nothing: the grammar's constants and the types of tagged arguments are checked against the normal form, in the node, by the same validator.
+It has no bound on its steps or its depth, so it needs the grammar process. The parser asks for a verdict in the middle of a block, on a network thread, and a node that only receives requests may have no memory for that process. It also adds 29 entries to Cargo.lock.
 
 **Regressions, fixed.** A model-run tester found valid replies that failed: `\b` and `\<` in a pattern, `oneOf` below `not`, unique integers beyond 64 bits, and a tagged argument whose type only `patternProperties` states. The first two are now evaluated, the third counts as unknown, and the last has its type (`valid_reply_passes_the_validation`).
 

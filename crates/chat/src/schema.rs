@@ -32,8 +32,8 @@ pub struct FunctionSchema<'a> {
     /// For the names that `parameters` lacks. `None` unless the schema expects such names.
     pub additional_parameter: Option<Parameter<'a>>,
     remaining_step_count: Cell<usize>,
-    /// How many constants of an `enum` cost one step.
-    pub constants_per_step: usize,
+    /// Whether each constant of an `enum` costs a step, since a user of the normal form may visit it.
+    pub counts_constants: bool,
 }
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl<'a> FunctionSchema<'a> {
             parameters: IndexMap::new(),
             additional_parameter: None,
             remaining_step_count,
-            constants_per_step: 1,
+            counts_constants: true,
         };
         let (objects, mut parameters) = (schema.list_alternatives(&[root]), IndexMap::<&str, Parameter>::new());
         let mut required_names: Option<HashSet<&str>> = None;
@@ -174,7 +174,7 @@ impl<'a> FunctionSchema<'a> {
         let count_entries = |member: &&Value| {
             let [constant_count, required_count] =
                 ["enum", "required"].map(|keyword| member[keyword].as_array().map_or(0, Vec::len));
-            1 + constant_count / self.constants_per_step
+            1 + constant_count * usize::from(self.counts_constants)
                 + required_count
                 + member["properties"].as_object().map_or(0, Map::len)
                 + member["pattern"].as_str().map_or(0, str::len)

@@ -1,13 +1,14 @@
 //! Checks a value against a normalized schema, for the values that no mask has checked.
 
 use super::json_text::{list_repeated_fields, parse_saturating};
-use super::schema::{Alternative, FunctionSchema, MAX_SCHEMA_DEPTH, parse_count};
+use super::schema::{Alternative, FunctionSchema, parse_count};
 use super::schema_limits::has_inexact_number;
 use super::string_formats::find_format_pattern;
 use fancy_regex::{Regex, RegexBuilder};
 use serde_json::Value;
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// The keywords that restrict values and that no mask enforces. Those before `uniqueItems` also apply to strings.
 const UNMASKED_KEYWORDS: [&str; 13] = [
@@ -30,8 +31,10 @@ const UNMASKED_STRING_KEYWORD_COUNT: usize = 4;
 const MAX_BACKTRACK_COUNT: usize = 100_000;
 /// Bounds the memory of `Validator::results`.
 const MAX_RESULT_COUNT: usize = 16_384;
-/// A reply's value is only compared with each constant, which is this many times faster than checking a schema.
+/// A comparison with a constant is this many times faster than checking a schema. More constants get an index.
 const COMPARISONS_PER_STEP: usize = 64;
+/// Twice the nesting that serde_json parses, since a keyword such as `not` is also a level.
+const MAX_VALIDATION_DEPTH: usize = 256;
 /// Relative. Most decimal divisors are no exact `f64`.
 const QUOTIENT_TOLERANCE: f64 = 4.0 * f64::EPSILON;
 
@@ -49,7 +52,12 @@ pub struct Validator<'a> {
     repeated_fields: HashSet<*const Value>,
     /// For the containers of one value, which `oneOf` and `unevaluatedProperties` check again at each level.
     results: RefCell<HashMap<ResultKey, bool>>,
+    /// By the address of an `enum`'s first constant.
+    constant_indexes: RefCell<HashMap<*const Value, ConstantIndex<'a>>>,
 }
+
+/// The constants of an `enum` by `hash_scalar`.
+type ConstantIndex<'a> = HashMap<u64, Vec<&'a Value>>;
 
 /// The addresses of a value and of a schema, and `matches_if_unknown`.
 type ResultKey = (*const Value, *const Value, bool);
@@ -64,6 +72,7 @@ impl<'a> Validator<'a> {
             regexes: RefCell::default(),
             repeated_fields: HashSet::new(),
             results: RefCell::default(),
+            constant_indexes: RefCell::default(),
         }
     }
 
@@ -73,7 +82,7 @@ impl<'a> Validator<'a> {
         let Some(value) = parse_saturating(json) else { return false };
         let (mut function, repeated_fields) =
             (FunctionSchema::new(schema, schema_bytes + json.len()), list_repeated_fields(json, &value));
-        function.constants_per_step = COMPARISONS_PER_STEP;
+        function.counts_constants = false;
         let overlap_mode = allows_overlap.then_some(true);
         !Validator { matches_if_unknown: true.into(), overlap_mode, repeated_fields, ..Validator::new(&function, true) }
             .matches_schema(&value, schema, 0)
@@ -119,7 +128,7 @@ impl<'a> Validator<'a> {
     }
 
     fn matches_at_depth(&self, value: &Value, alternatives: &[Alternative<'a>], depth: usize) -> bool {
-        if depth >= MAX_SCHEMA_DEPTH {
+        if depth >= MAX_VALIDATION_DEPTH {
             return self.matches_if_unknown.get();
         }
         let matches_combination = |member: &&'a Value| {
@@ -208,20 +217,36 @@ impl<'a> Validator<'a> {
             schemas.extend(schemas.is_empty().then_some(&schema["additionalProperties"]));
             schemas.into_iter().all(|schema| matches_part(field, schema))
         };
-        // Comparing addresses first keeps the check of all constants of one `enum` linear.
-        let has_value = |constants: &[Value]| {
-            constants.as_ptr_range().contains(&std::ptr::from_ref(value))
-                || constants.iter().any(|constant| is_equal(constant, value))
-        };
         let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         matches_type(value, schema)
-            && list_constant_sets(schema).all(has_value)
+            && list_constant_sets(schema).all(|constants| self.has_constant(constants, value))
             && (!self.is_exact
                 || self.matches_restrictions(value, schema) && self.matches_unmasked_keywords(value, schema, depth + 1))
             && value.as_array().into_iter().flatten().enumerate().all(matches_item)
             && value.as_object().is_none_or(|fields| {
                 required_names.all(|name| fields.contains_key(name)) && fields.iter().all(matches_field)
             })
+    }
+
+    fn has_constant(&self, constants: &'a [Value], value: &Value) -> bool {
+        // Comparing addresses first keeps the check of all constants of one `enum` linear.
+        if constants.as_ptr_range().contains(&std::ptr::from_ref(value)) {
+            return true;
+        }
+        if constants.len() <= COMPARISONS_PER_STEP {
+            return constants.iter().any(|constant| is_equal(constant, value));
+        }
+        let mut indexes = self.constant_indexes.borrow_mut();
+        let index = indexes.entry(constants.as_ptr()).or_insert_with(|| {
+            let mut index = ConstantIndex::new();
+            constants.iter().for_each(|constant| index.entry(hash_scalar(constant)).or_default().push(constant));
+            index
+        });
+        let candidates = index.get(&hash_scalar(value)).map_or(&[][..], Vec::as_slice);
+        match self.function.count_steps(candidates.len() / COMPARISONS_PER_STEP) {
+            Some(()) => candidates.iter().any(|constant| is_equal(constant, value)),
+            None => self.matches_if_unknown.get(),
+        }
     }
 
     fn matches_restrictions(&self, value: &Value, schema: &'a Value) -> bool {
@@ -278,6 +303,13 @@ pub fn find_item_schema(schema: &Value, index: usize) -> Option<&Value> {
         Value::Array(positional_schemas) => positional_schemas.get(index).or(schema.get("additionalItems")),
         _ => schema["prefixItems"].get(index).or(schema.get("items")),
     }
+}
+
+/// Values for which `is_equal` holds have one hash, and so have all containers.
+fn hash_scalar(value: &Value) -> u64 {
+    // The addition turns -0.0 into 0.0.
+    let key = (value.as_str(), value.as_f64().map(|number| (number + 0.0).to_bits()));
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
 }
 
 /// As in JSON Schema, 1 equals 1.0.

@@ -460,12 +460,36 @@ fn declared_property_that_the_mask_cannot_record_is_not_returned_twice() {
     }
 }
 
+/// Whether two items at `depth` fail under `uniqueItems`. It has half of the stack of a node's network threads.
+fn is_deep_array_invalid(depth: usize, items: &'static str) -> bool {
+    let input = build_lenient_input(json!({"uniqueItems": true, "items": {"$ref": "#"}}));
+    let parse = move || parse_output("", &input, &["[".repeat(depth), "]".repeat(depth)].join(items));
+    let events = std::thread::Builder::new().stack_size(1 << 20).spawn(parse).unwrap().join().unwrap();
+    matches!(events[..], [_, InvalidAnswer(_)])
+}
+
+#[test]
+fn violation_below_64_levels_fails_the_reply() {
+    for depth in [70, 127] {
+        assert!(is_deep_array_invalid(depth, "1,1") && !is_deep_array_invalid(depth, "1,2"), "{depth}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
-fn violation_below_64_levels_fails_the_reply() {
-    let input = build_lenient_input(json!({"uniqueItems": true, "items": {"$ref": "#"}}));
-    let events = parse_output("", &input, &["[".repeat(70), "]".repeat(70)].join("1,1"));
-    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
+fn violation_below_128_levels_fails_the_reply() {
+    assert!(is_deep_array_invalid(130, "1,1"), "known bug lenient-schema-keyword-ignored");
+}
+
+#[test]
+fn endless_negation_does_not_overflow_the_stack() {
+    let input =
+        build_lenient_input(json!({"oneOf": [{"not": {"$ref": "#"}}, {"type": "null"}], "unevaluatedItems": false}));
+    let parse = move || parse_output("", &input, &format!("[\"{}\"]", "a".repeat(1000)));
+    assert!(matches!(
+        std::thread::Builder::new().stack_size(1 << 20).spawn(parse).unwrap().join().unwrap()[0],
+        Text(_)
+    ));
 }
 
 /// Whether an array of `item_count` zeros and `last_item` fails under an `enum` of `constant_count` integers and a `not` of 1.
@@ -478,7 +502,7 @@ fn is_long_array_invalid(constant_count: usize, item_count: usize, last_item: us
 
 #[test]
 fn long_array_of_values_from_a_large_enum_is_validated() {
-    for (constant_count, item_count) in [(500, 1000), (1000, 10_000), (10_000, 1000)] {
+    for (constant_count, item_count) in [(500, 1000), (1000, 10_000), (10_000, 1000), (10_000, 10_000)] {
         assert!(is_long_array_invalid(constant_count, item_count, 1), "{constant_count} constants");
         assert!(!is_long_array_invalid(constant_count, item_count, constant_count - 1), "{constant_count} constants");
     }
@@ -487,5 +511,8 @@ fn long_array_of_values_from_a_large_enum_is_validated() {
 #[test]
 #[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
 fn violation_beyond_the_step_limit_fails_the_reply() {
-    assert!(is_long_array_invalid(10_000, 10_000, 1), "known bug lenient-schema-keyword-ignored");
+    let members = Vec::from_iter((0..500).map(|value| json!({"const": value})));
+    let input = build_lenient_input(json!({"items": {"anyOf": members, "not": {"const": 1}}}));
+    let events = parse_output("", &input, &format!("[{}1]", "0,".repeat(1000)));
+    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
 }

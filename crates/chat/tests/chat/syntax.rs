@@ -46,6 +46,10 @@ fn split_randomly<'a>(mut text: &'a str, random: &mut impl Rng) -> Vec<&'a str> 
 
 fn escape_raw_whitespace(json: &str) -> Cow<'_, str> {
     static STRING_PATTERN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*""#).unwrap());
+    // The caller tries every prefix of an output.
+    if !json.trim_end().ends_with(['}', ']', '"']) {
+        return json.into();
+    }
     STRING_PATTERN
         .replace_all(json, |string: &Captures| string[0].replace('\n', r"\n").replace('\t', r"\t").replace('\r', r"\r"))
 }
