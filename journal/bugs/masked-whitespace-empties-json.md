@@ -14,6 +14,8 @@ Status: fixed.
 
 **Second attempt, replaced.** Raw whitespace overrode the mask only with 75% of the probability, and only in an answer without tools, since the parser of calls took a raw line feed for a string that was never closed. It now reads on, and returns to that line feed only if the value does not become valid JSON. So the override and its switch in the grammar are gone.
 
+With SmolLM2-135M at a temperature of 0.7, 35 of 36 answers ended within 200 tokens before and after, so allowed whitespace started no loop.
+
 **Cost.** The removed whitespace counts as output tokens, and log-probabilities list it. A seed gives other text under a response format.
 
 **Tests.** `model_can_indent_a_response_that_arrives_on_one_line` in crates/chat/tests/chat/calls.rs, and `escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string` and the tests `raw_*` in spellings.rs.
