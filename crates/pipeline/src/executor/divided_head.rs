@@ -30,7 +30,7 @@ impl LogitSlices {
     pub fn pack_rows(&self, rows: Range<usize>, bytes: &mut Vec<u8>) {
         if !rows.is_empty() {
             bytes.extend(self.slices[0].first_token.to_le_bytes());
-            bytes.extend(self.slices[0].logits.iter().flat_map(|logit| logit.to_le_bytes()));
+            bytes.extend_from_slice(bytemuck::cast_slice(&self.slices[0].logits));
         }
     }
 
