@@ -294,6 +294,14 @@ mod tests {
                     }
                     let ShardKey::Layer(layer) = key else { continue };
                     let held = geometry.select_heads(&layout.slices);
+                    let whole_layout = ShardLayout::new(header, key, Share::WHOLE).unwrap();
+                    for row_count in list_workspace_rows(header) {
+                        let [actual, bound] =
+                            [(&layout, &held), (&whole_layout, &geometry)].map(|(layout, geometry)| {
+                                Layer::new(config, layout).unwrap().count_scratch_bytes(config, geometry, row_count)
+                            });
+                        assert!(actual <= bound, "{case}: {actual} bytes of scratch memory, bound {bound}");
+                    }
                     let page_bytes = held.count_page_bytes(config.get_cache_kind(layer as usize)) as u64;
                     let state_bytes = held.kv_head_count.min(1) * measure_state(config, layer as usize).state_bytes;
                     assert_eq!(page_bytes, expected.kv_bytes_per_token * u64::from(PAGE_TOKENS), "{case}");

@@ -1,7 +1,9 @@
 //! What the committed state assigns to one node.
 
 use crate::ControlView;
-use layerpool_types::{Chain, ChainId, ChainPhase, ModelProfile, NodeId, PAGE_TOKENS, ShardSet, Stage};
+use layerpool_types::{
+    Chain, ChainId, ChainPhase, ModelProfile, NodeId, PAGE_TOKENS, ShardKey, ShardSet, Share, Stage,
+};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,13 +20,21 @@ pub struct Assignment {
     /// The committed profile, which a draining chain of a replaced model may lack.
     pub profile: Option<Arc<ModelProfile>>,
     pub shards: ShardSet,
+    node: NodeId,
 }
 
 impl Assignment {
     fn new(id: TaskId, chain: Arc<Chain>, profile: Option<Arc<ModelProfile>>, node: NodeId) -> Self {
         let stages = chain.stages.iter().filter(|stage| stage.node == node);
         let shards = stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())).collect();
-        Self { id, chain, profile, shards }
+        Self { id, chain, profile, shards, node }
+    }
+
+    /// The part of the shard `key` that this node loads.
+    pub(super) fn get_share(&self, key: ShardKey) -> Share {
+        let stages = self.chain.stages.iter().filter(|stage| stage.node == self.node);
+        let mut parts = stages.flat_map(|stage| stage.list_shard_shares(self.chain.get_layer_count()));
+        parts.find(|&(other, _)| other == key).map_or(Share::WHOLE, |(_, share)| share)
     }
 
     /// Whether the shards only stay on the disk.

@@ -3,7 +3,7 @@
 use super::{
     Assignment, AttemptId, DRAFTER_CHECK_INTERVAL, Effect, Event, FETCH_CHECK_INTERVAL, TaskId, assignment::Demand,
 };
-use layerpool_planner::get_shard_disk_bytes;
+use layerpool_planner::get_share_disk_bytes;
 use layerpool_types::{ChainPhase, ChainReport, MIN_PATH_BITS_PER_SECOND, ShardSet};
 use std::{sync::Arc, time::Duration};
 
@@ -255,8 +255,11 @@ impl Task {
             }
             State::Loading { missing_shards, is_requested } => {
                 let profile = self.assignment.profile.as_ref().expect("`Event::Fetched` has a profile");
-                let [total_bytes, missing_bytes] = [&self.assignment.shards, missing_shards]
-                    .map(|keys| keys.iter().map(|&key| get_shard_disk_bytes(profile, key)).sum::<u64>());
+                let [total_bytes, missing_bytes] = [&self.assignment.shards, missing_shards].map(|keys| {
+                    keys.iter()
+                        .map(|&key| get_share_disk_bytes(profile, key, self.assignment.get_share(key)))
+                        .sum::<u64>()
+                });
                 self.report = ChainReport::Loading { done_bytes: total_bytes - missing_bytes, total_bytes };
                 if !std::mem::replace(is_requested, true) {
                     Some(Effect::Load)
