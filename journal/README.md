@@ -53,6 +53,7 @@ the day; `docs/` has the current ones.
 
 - [Keeping a chain's stages in step](ring-protocol.md)
 - [KV pages on disk](page-store.md)
+- [Stored pages under any shares](page-sections.md)
 - [Streams that outlast an outage](resumed-streams.md)
 - [Fault runs before streams could outlast an outage](fault-runs.md)
 - [Batching and prompt chunks](batching.md)
@@ -87,6 +88,8 @@ the day; `docs/` has the current ones.
 - [Repairs and second copies](repair.md)
 - [Slots that did not return](lost-slots.md)
 - [Shard storage and transfer](shard-transfer.md)
+- [Which terms a share has](shares-of-a-layer.md)
+- [Fetching and storing only a share](shard-slices.md)
 
 ## Plans
 

@@ -9,15 +9,17 @@ use super::{
     transition::can_serve_requests,
 };
 use crate::{chain_status::ChainStatus, deployment::Deployment, members::Members};
-use layerpool_planner::{Pool, compute_node_bytes, get_shard_disk_bytes, get_usable_bytes, sum_assigned_bytes};
-use layerpool_types::{Chain, ChainPhase, ContentHash, DeploymentId, ModelProfile, NodeFacts, NodeId, ShardKey, Stage};
+use layerpool_planner::{Pool, compute_node_bytes, get_share_disk_bytes, get_usable_bytes, sum_assigned_bytes};
+use layerpool_types::{
+    Chain, ChainPhase, ContentHash, DeploymentId, ModelProfile, NodeFacts, NodeId, ShardKey, Share, Stage,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 /// By model and key, since deployments of one model share their shards.
-pub(super) type ShardSizes = BTreeMap<(ContentHash, ShardKey), u64>;
+pub(super) type ShardSizes = BTreeMap<(ContentHash, ShardKey, Share), u64>;
 
 #[derive(Default)]
 struct Reservation {
@@ -113,7 +115,7 @@ impl Reservations {
         for (&id, node) in &mut pool.nodes {
             node.reserve_memory(self.sum_other_bytes(id));
             let shards = self.iter_others(id).flat_map(|other| other.stage_shards.iter().chain(&other.backup_shards));
-            let sizes = BTreeMap::from_iter(shards.filter(|((other_model, _), _)| *other_model != model));
+            let sizes = BTreeMap::from_iter(shards.filter(|((other_model, ..), _)| *other_model != model));
             node.other_model_disk_bytes += sizes.into_values().sum::<u64>();
         }
     }
@@ -249,21 +251,37 @@ pub(super) fn reserve_deployment(step: &mut Step, chain_monitor: &ChainMonitor) 
 /// Empty for the draining chain of a replaced model, whose shards are not pinned.
 fn list_stage_shards(members: &Members, deployment: &Deployment, chain: &Chain, node: NodeId) -> ShardSizes {
     let stages = chain.stages.iter().filter(|stage| stage.node == node);
-    let keys = stages.flat_map(|stage| stage.list_shards(chain.get_layer_count()));
+    let parts = stages.flat_map(|stage| stage.list_shard_shares(chain.get_layer_count()));
     let workload = deployment.iter_workloads().find(|workload| workload.model == chain.model);
-    workload.map(|workload| list_shard_sizes(members, node, (chain.model, &workload.profile), keys)).unwrap_or_default()
+    workload
+        .map(|workload| list_share_sizes(members, node, (chain.model, &workload.profile), parts))
+        .unwrap_or_default()
 }
 
 /// The sizes of `keys` and of the metadata. Empty if `node` reads `model` from its source.
 pub(super) fn list_shard_sizes(
     members: &Members,
     node: NodeId,
-    (model, profile): (ContentHash, &ModelProfile),
+    model: (ContentHash, &ModelProfile),
     keys: impl Iterator<Item = ShardKey>,
+) -> ShardSizes {
+    list_share_sizes(members, node, model, keys.map(|key| (key, Share::WHOLE)))
+}
+
+/// The same for shares of shards. A member that has a whole shard loads its share from that.
+fn list_share_sizes(
+    members: &Members,
+    node: NodeId,
+    (model, profile): (ContentHash, &ModelProfile),
+    parts: impl Iterator<Item = (ShardKey, Share)>,
 ) -> ShardSizes {
     // After a start, a node announces its sources only once it has opened them.
     let storage = members.get(&node).map(|member| &member.facts.storage);
     let is_source = storage.is_some_and(|storage| storage.is_opening_source || storage.source_models.contains(&model));
-    let keys = keys.chain([ShardKey::Metadata]).filter(|_| !is_source);
-    keys.map(|key| ((model, key), get_shard_disk_bytes(profile, key))).collect()
+    let measure_part = |(key, share)| {
+        let has_shard = members.get(&node).is_some_and(|member| member.facts.has_shard(model, key));
+        let share = if has_shard { Share::WHOLE } else { share };
+        ((model, key, share), get_share_disk_bytes(profile, key, share))
+    };
+    parts.chain([(ShardKey::Metadata, Share::WHOLE)]).filter(|_| !is_source).map(measure_part).collect()
 }

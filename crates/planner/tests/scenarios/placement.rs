@@ -290,3 +290,16 @@ fn load_time_counts_each_shard_once_on_an_uplink() {
     let two_chains = [change.added.clone(), change.added].concat();
     assert_eq!(estimate_uplink_seconds(fleet, profile, &two_chains), 8.0 * sum_model_disk_bytes(profile) as f64 / 20e6);
 }
+
+#[test]
+fn a_group_gets_two_whole_copies_of_each_layer_because_slices_are_no_copy() {
+    let mut simulation = build_simulation(&["node 5 30 50 CABLE"]);
+    let members = Share::divide_whole(&[1.0; 4]).into_iter().zip(0..);
+    let stages = members.map(|(share, index)| ForcedStage { node: format!("node-{index}"), layer_count: 96, share });
+    simulation.workload.forced_placement = Some(stages.collect());
+    simulation.run_until_active();
+    let backups = assign_backups(simulation.get_inputs());
+    for key in (0..96).map(ShardKey::Layer) {
+        assert_eq!(backups.values().filter(|keys| keys.contains(&key)).count(), 2, "{key:?}");
+    }
+}
