@@ -26,7 +26,7 @@ The model was `synthetic:studio,layers=4,experts=12,quant=Q4_K_M`, with one sour
 | From the first bytes until the chain serves, in three alternating pairs | 3.0, 3.7 and 8.0 s | 3.6, 7.0 and 21.9 s |
 
 The group was slower in each pair, because this source generates its bytes on the same cores. By calculation a holder reads the model once to hash it, the gate, up and attention input matrices once
-more, and the down matrices once for each member: three times the model for groups of four. A source on a hub downloads that much. Loading over a real link was not timed.
+more, and the down matrices once for each member: three times the model for groups of four. A relay, which reads its model from a hub, downloads that much, with a request for each expert's rows. Neither a relay nor a real link was tested.
 
 ## What remains
 
