@@ -24,6 +24,9 @@ pub struct AddedModelStatus {
     /// The answering node has a stage of it, and the other machines lack the room for it.
     #[serde(default)]
     pub needs_local_node: bool,
+    /// As `ClusterStatus::coverage`, for this model's chain.
+    #[serde(default)]
+    pub coverage: Vec<crate::LossCoverage>,
     /// Why it waits, and the remedy.
     pub problem: Option<String>,
 }

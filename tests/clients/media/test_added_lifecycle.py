@@ -77,6 +77,9 @@ def test_stream_outlasts_a_freeze_of_its_machine(nodes):
 def test_handover_without_room_is_refused(nodes):
     node, host = nodes
     node.run_command("memory", str(node.fetch_json("/cluster/status")["chains"][0]["stages"][0]["cache_bytes"] + 10**7))
+    wait_until(lambda: host.wait_for_added_model("serving")["needs_local_node"])
+    node_model = node.wait_for_added_model("serving")
+    assert not node_model["needs_local_node"] and node_model["memory_bytes"] > node_model["weight_bytes"]
     assert "free for small" in host.run_refused_command("pause", "--handover")
     assert create_chat(node, "small").model == "small"
 

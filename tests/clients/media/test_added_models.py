@@ -123,6 +123,23 @@ def test_added_model_outlives_the_node_that_runs_it_and_has_its_source(cluster):
     assert create_chat(node, "small").choices == expected
 
 
+def test_stream_of_an_added_model_continues_on_the_standby_that_status_reports(cluster: LocalCluster) -> None:
+    node = cluster.nodes[split_nodes(cluster)[0]]
+    node.wait_for_voters(3)
+    node.run_command("model", "add", ADDED_MODEL[0], "--name", "small", "--context", "1024", "--sessions", "1")
+    [loss] = wait_until(
+        lambda: [each for each in node.wait_for_added_model("serving")["coverage"] if each["slot_count"]]
+    )
+    host = cluster.nodes[loss["node"]]
+    assert host is not node and not host.wait_for_added_model("serving")["needs_local_node"]
+    expected_text = create_chat(node, "small", max_tokens=700).choices[0].message.content
+    stream = create_chat(node, "small", max_tokens=700, stream=True)
+    chunks = [next(stream), next(stream)]
+    host.kill_process()
+    assert "".join(chunk.choices[0].delta.content or "" for chunk in [*chunks, *stream]) == expected_text
+    assert node.wait_for_added_model("serving")["nodes"] != [loss["node"]]
+
+
 def test_node_that_missed_the_addition_never_answers_with_the_default_model(cluster):
     _, node, stale_node = split_nodes(cluster)
     wait_until(lambda: len(node.fetch_json("/cluster/status")["voters"]) == 3)

@@ -187,18 +187,18 @@ async function openWithStatus(page, changeStatus, requests = []) {
   await page.goto(node.dashboardLink);
 }
 
-const describeAddedModel = (nodeName) => ({ name: "coder", state: "serving", weight_bytes: 1, nodes: [nodeName], problem: null });
+const describeAddedModel = (nodeName) => ({ name: "coder", state: "serving", weight_bytes: 1, nodes: [nodeName], coverage: [], problem: null });
 
 testPage("a machine's row has its standby's limits and its added model's memory, and the draft model is named", async (page) => {
   await openWithStatus(page, (status, member) => {
     status.chains.forEach((chain) => (chain.slot_count = 6));
     status.coverage = [{ node: member.name, slot_count: 4, missing_bytes: 0 }];
-    status.added_models = [describeAddedModel(member.name)];
+    status.added_models = [describeAddedModel(member.name), { ...describeAddedModel(member.name), name: "covered", coverage: status.coverage }];
     status.draft = { name: "tiny", weight_bytes: 1, problem: null, drafters: [] };
     member.added_model_bytes = member.budget_bytes / 4;
   });
   const row = page.locator("#machines li", { hasText: "this machine" });
-  assert.match(await row.innerText(), /standby ready \(4 of 6 slots\), but not for coder/i);
+  assert.match(await row.innerText(), /standby ready \(4 of 6 slots\), but not for coder$/im);
   assert.equal(await row.locator("i.added").evaluate((segment) => segment.style.width), "25%");
   assert.match(await page.locator("#facts").innerText(), /tiny, .*loading/);
 });

@@ -4,7 +4,7 @@ import { createElement, getElement, updateChildren } from "../dom.js";
 import { describeModelSize } from "./status.js";
 
 /**
- * @typedef {{name: string, is_embedding_model: boolean, state: string, weight_bytes: number, memory_bytes: number, needs_local_node: boolean, nodes: string[], problem: ?string}} AddedModel
+ * @typedef {{name: string, is_embedding_model: boolean, state: string, weight_bytes: number, memory_bytes: number, needs_local_node: boolean, nodes: string[], coverage: import("./status.js").Coverage[], problem: ?string}} AddedModel
  */
 
 /**

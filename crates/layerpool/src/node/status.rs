@@ -3,6 +3,8 @@
 mod coverage;
 mod plans;
 
+pub use coverage::describe_coverage;
+
 use super::{
     context::NodeContext,
     doctor::{describe_full_disks, describe_lost_sources, describe_slow_stages, list_network_warnings},
@@ -18,7 +20,7 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::StageHost;
 use layerpool_planner::{compute_node_bytes, sum_model_disk_bytes};
 use layerpool_transport::Incompatibility;
-use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
+use layerpool_types::{Availability, Chain, ChainPhase, DeploymentId, NodeId, Stage};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -58,7 +60,7 @@ impl StatusBuilder {
                 member.reason = format!("not used: it runs {}", super::doctor::describe_release(version));
             }
         }
-        let (coverage, wireless_coverage) = coverage::describe_coverage(&view, &members, &names);
+        let (coverage, wireless_coverage) = describe_coverage(&view, DeploymentId::Default, &members, &names);
         // The leader assesses these only once a minute. Gossip shows a last copy sooner, and a ready standby disproves both.
         let mut indispensable_ids = super::admin::list_sole_holders(&view, &members);
         indispensable_ids.extend(&view.indispensable_nodes);

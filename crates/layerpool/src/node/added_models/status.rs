@@ -1,11 +1,11 @@
 //! What status and the commands say about the added models.
 
-use crate::node::{context::NodeContext, names::DisplayNames, routes::has_absent_stage};
+use crate::node::{context::NodeContext, names::DisplayNames, routes::has_absent_stage, status::describe_coverage};
 use layerpool_api::{AddedModelStatus, ClusterState};
 use layerpool_control::{AddedModelView, ControlView, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{compute_stage_memory, get_required_budget_bytes, list_weight_shards, sum_model_disk_bytes};
-use layerpool_types::{ChainPhase, NodeId, ShardKey, format_size};
+use layerpool_types::{ChainPhase, DeploymentId, ModelNameHash, NodeId, ShardKey, format_size};
 
 const MISSING_WEIGHTS_PROBLEM: &str = "no running machine has its weights: run `layerpool model add` again";
 
@@ -14,7 +14,9 @@ pub fn describe_added_models(context: &NodeContext, view: &ControlView, names: &
 }
 
 pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, names: &DisplayNames) -> AddedModelStatus {
-    let chain = model.chains.iter().find(|chain| chain.phase != ChainPhase::Draining);
+    let chains = model.chains.iter().filter(|chain| chain.phase != ChainPhase::Draining);
+    // A replaced chain remains until its streams have moved to its successor.
+    let (chain, view) = (chains.min_by_key(|chain| chain.is_replaced), context.get_view());
     // A chain stays committed while a restarted stage looks for its shards.
     let lacks_weights = chain.is_some_and(|chain| chain.is_broken) && !has_weights(context, &model.workload);
     let is_serving = chain.is_some_and(|chain| {
@@ -24,6 +26,7 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
     let quorum_problem = describe_missing_quorum(context, names).filter(|_| !is_serving);
     let chain = chain.filter(|_| !lacks_weights && quorum_problem.is_none());
     let stages = chain.iter().flat_map(|chain| &chain.chain.stages);
+    let deployment_id = DeploymentId::Added(ModelNameHash::new(&model.name));
     AddedModelStatus {
         name: model.name.clone(),
         is_embedding_model: model.workload.profile.layers.is_empty(),
@@ -37,7 +40,8 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
             .map(|stage| stage.memory.get_total_bytes())
             .sum(),
         needs_local_node: stages.clone().any(|stage| stage.node == context.get_id())
-            && !super::capacity::has_room(context, &context.get_view(), model, &model.workload, Some(context.get_id())),
+            && !super::capacity::has_room(context, &view, model, &model.workload, Some(context.get_id())),
+        coverage: describe_coverage(&view, deployment_id, &context.get_members(), names).0,
         context_tokens: model.workload.context_tokens,
         chain: chain.map(|chain| chain.id.to_string()),
         nodes: stages.map(|stage| names.get_name(&stage.node)).collect(),

@@ -5,7 +5,7 @@ use layerpool_api as api;
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_planner::{MAX_EXTRA_TRANSFER_SECONDS, get_share_disk_bytes, is_over_budget};
-use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
+use layerpool_types::{Availability, Chain, ChainPhase, DeploymentId, NodeId, Stage};
 use std::{cmp::Reverse, collections::BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -33,17 +33,20 @@ fn select_standby(standbys: impl Iterator<Item = Readiness>) -> Readiness {
 }
 
 /// For each machine with layers, and for all wireless machines together.
-pub(super) fn describe_coverage(
+pub fn describe_coverage(
     view: &ControlView,
+    id: DeploymentId,
     members: &MemberMap,
     names: &DisplayNames,
 ) -> (Vec<api::LossCoverage>, Option<api::LossCoverage>) {
+    let Some(deployment) = view.find_deployment(id) else { return Default::default() };
     let list_nodes = |chain: &ChainView| BTreeSet::from_iter(chain.chain.stages.iter().map(|stage| stage.node));
-    let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    let chains = deployment.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
     let used_nodes = BTreeSet::from_iter(chains.clone().flat_map(list_nodes));
     let (mut losses, mut wireless_loss) = (Vec::new(), None::<api::LossCoverage>);
     for chain in chains {
-        let Some(workload) = view.find_workload(chain.chain.model) else { continue };
+        let workload = deployment.workload.as_ref().filter(|workload| workload.model == chain.chain.model);
+        let Some(workload) = workload.or(view.find_workload(chain.chain.model)) else { continue };
         let own_nodes = list_nodes(chain);
         let sum_missing_bytes = |standby: &Chain, stage: &Stage| {
             let facts = &members.get(&stage.node).filter(|member| member.state != MemberState::Dead)?.facts;
@@ -55,7 +58,7 @@ pub(super) fn describe_coverage(
                 && !is_over_budget(&standby.stages, stage.node, facts.budget_bytes))
             .then(|| if chain.chain.stages.contains(stage) { 0 } else { sizes.sum() })
         };
-        let usable = Vec::from_iter(view.list_standbys(chain.id).filter_map(|standby| {
+        let usable = Vec::from_iter(deployment.list_standbys(chain.id).filter_map(|standby| {
             let (mut shard_bytes, mut transfer_seconds) = (0, 0.0f64);
             for stage in &standby.stages {
                 let (byte_count, link) = (sum_missing_bytes(&standby, stage)?, members.get(&stage.node)?.link);
@@ -66,7 +69,8 @@ pub(super) fn describe_coverage(
             // A page that a stage has not stored is not copied either.
             let nodes = BTreeSet::from_iter(standby.stages.iter().map(|stage| &stage.node).chain(&own_nodes));
             let count_page_bytes = |node: &NodeId| {
-                let facts = &members.get(node)?.facts;
+                // Only the default model's pages have backups.
+                let facts = &members.get(node).filter(|_| id == DeploymentId::Default)?.facts;
                 let needs_copies =
                     standby.stages.iter().any(|stage| stage.node == *node && !chain.chain.stages.contains(stage));
                 Some(facts.lost_page_bytes + if needs_copies { facts.skipped_page_bytes } else { 0 })
