@@ -56,6 +56,7 @@ With their default timeouts and without retries, against the scripted server, an
 | OpenAI, Python | Queue of 220 s, streamed; 130 s, whole | Completed |
 | OpenAI, Python | A whole response fails after 70 s | `APIConnectionError` |
 | LlamaIndex | Prefill of 130 s, whole | Completed |
+| OpenAI, Python, with a timeout of 60 s | Embeddings of 168 s, on a real node | Completed |
 
 ## What remains
 

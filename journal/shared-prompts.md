@@ -23,7 +23,7 @@ Clients of a link without a salt find stored pages only through checkpoints, so 
 
 ## Which tokens are public
 
-My first idea was to find the text in the request's tokens, and to share everything before its end. That leaks: Granite's template prints the caller's tools first, and any template may print a variable.
+My first idea was to find the text in the request's tokens, and to share everything before its end. That leaks, since a template may print the caller's tools or variables first.
 So the public tokens are rendered apart from the request, from the text and a closed set of settings: the day, the thinking switch, whether there are tools, and two levels from a fixed list.
 Two renderings with different placeholders give the common prefix. Eight tokens of margin cover merges with the next text, and the rest is rounded down to pages.
 A request shares all of them or none, so each setting has one boundary and one snapshot, and a node caches only a length and a hash.
@@ -55,4 +55,11 @@ The task ends when its chain drains, breaks or has an exiting node. Otherwise it
 | | 24 keys, once it is computed | 3,925 | 1.5 s | 2.8 s |
 
 `prompt add` took 0.14 s at both sizes, and `prompt list` 0.01 and 0.03 s. The tokens beyond the questions are the text's last page, which each request computes.
-A draft model still computes the text for each scope.
+A draft model shares the public pages too, and computes them at their first use.
+
+| Further check | Result |
+| --- | --- |
+| 727 kB of prose on 24 nodes | It took 271 kB of the limit. `prompt add` needed 0.26 s, and `keys create` 0.13 s afterward against 0.11 s before |
+| A prompt of 32,000 tokens is being computed | `model set` took 2.9 s, `drain` 3.9 s and a short chat 0.14 s |
+| SmolLM2's tokenizer and template | 640 of 685 tokens were cached, also with tools, and with text that continues the last word |
+| Claude Code 2.1.361, a second conversation | 13,914 of 14,891 tokens were cached |

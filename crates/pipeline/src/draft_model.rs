@@ -8,7 +8,7 @@ pub mod link;
 pub mod scheduler;
 
 use crate::scheduler::DraftDemand;
-use layerpool_types::{CacheScope, SamplingParameters};
+use layerpool_types::{PageScopes, SamplingParameters};
 use serde::{Deserialize, Serialize};
 
 /// What a first stage tells the drafter about one stream.
@@ -22,7 +22,7 @@ pub enum DraftCommand {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DraftStream {
-    pub cache_scope: CacheScope,
+    pub scopes: PageScopes,
     /// In a shared scope, the tokens that the chain may reuse. Earlier drafts would reveal a longer cached prefix.
     pub max_cached_count: Option<usize>,
     /// The prompt, and from `output_start` on the output so far.

@@ -130,8 +130,7 @@ impl DraftScheduler {
     pub fn handle_command(&mut self, id: DraftStreamId, command: DraftCommand) -> Option<DraftRun> {
         match command {
             DraftCommand::Open(stream) if !stream.tokens.is_empty() => {
-                let DraftStream { cache_scope, max_cached_count, tokens, end_position, stop_tokens, demand, .. } =
-                    *stream;
+                let DraftStream { scopes, max_cached_count, tokens, end_position, stop_tokens, demand, .. } = *stream;
                 self.remove_stream(id);
                 let stream = Stream {
                     tokens,
@@ -139,7 +138,7 @@ impl DraftScheduler {
                     end_position,
                     stop_tokens,
                     demand,
-                    table: PageTable::new(self.page_format.derive_root_key(cache_scope)),
+                    table: PageTable::new(self.page_format.derive_request_root(scopes)),
                     max_cached_count: max_cached_count.unwrap_or(usize::MAX),
                     has_pages: false,
                     computed_count: 0,
@@ -245,6 +244,37 @@ impl DraftScheduler {
             }
             self.cache.extend_table(&mut stream.table, stream.tokens.len());
             free_count -= stream.table.pages.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_model::SyntheticSpec;
+    use layerpool_types::{CacheScope, ContentHash, PageScopes, PublicPrefix};
+
+    #[test]
+    fn other_scope_reuses_only_the_public_pages() {
+        let model = SyntheticSpec::build_small("llama").open_model().unwrap();
+        let profile = layerpool_engine::build_profile(&model.get_metadata().header).unwrap();
+        let mut scheduler = DraftScheduler::new(&profile, crate::get_page_format(ContentHash([0; 32])), 16);
+        let public_prefix = Some(PublicPrefix { scope: CacheScope([9; 32]), page_count: 2 });
+        for (index, expected_position) in [(1, 0), (2, 2 * PAGE_LENGTH)] {
+            let stream = DraftStream {
+                scopes: PageScopes { public_prefix, private_scope: CacheScope([index; 32]) },
+                max_cached_count: None,
+                tokens: vec![1; 300],
+                output_start: 300,
+                end_position: 400,
+                stop_tokens: Vec::new(),
+                sampling: Default::default(),
+                demand: DraftDemand::from_count(1),
+            };
+            scheduler.handle_command((0, index.into()), DraftCommand::Open(Box::new(stream)));
+            assert_eq!(scheduler.select_step().unwrap().segments[0].1.start, expected_position);
+            while scheduler.finish_step(&scheduler.select_step().unwrap()).is_empty() {}
+            scheduler.handle_command((0, index.into()), DraftCommand::Close);
         }
     }
 }

@@ -44,7 +44,7 @@ impl Scheduler {
                 Some(sent_count) if sent_count == tokens.len() => continue,
                 Some(sent_count) => DraftCommand::Advance(tokens[sent_count..].to_vec(), demand),
                 None => DraftCommand::Open(Box::new(DraftStream {
-                    cache_scope: session.request.cache_scope,
+                    scopes: session.request.get_page_scopes(),
                     max_cached_count: (session.request.checkpoint_position)
                         .map(|_| session.count_reusable_tokens(&self.cache)),
                     tokens: tokens.clone(),

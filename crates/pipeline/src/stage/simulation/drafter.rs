@@ -144,7 +144,7 @@ fn drafts_equal_the_reference_after_rewinds_evictions_and_reuse() {
                 tokens.extend((0..random.random_range(1..80)).map(|_| random.random_range(0..200)));
                 streams.insert(step_index, (tokens.clone(), VecDeque::new()));
                 let stream = DraftStream {
-                    cache_scope: Default::default(),
+                    scopes: Default::default(),
                     max_cached_count: None,
                     output_start: tokens.len(),
                     tokens,
