@@ -88,6 +88,12 @@ impl Prefetcher {
         self.level
     }
 
+    /// Whether at least `pass_count` passes share this prefetcher.
+    #[inline(always)]
+    pub fn has_pass_count(&self, pass_count: usize) -> bool {
+        self.stride <= CACHE_LINE_BYTES.div_ceil(pass_count)
+    }
+
     /// The same prefetcher with its start `byte_count` bytes later.
     #[inline(always)]
     pub fn skip_bytes(self, byte_count: usize) -> Prefetcher {

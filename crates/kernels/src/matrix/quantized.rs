@@ -20,7 +20,7 @@ use super::tiles::{RowSums, TileKernel};
 use crate::block_format::BlockFormat;
 use crate::input::OffsetTerm;
 use crate::prefetch::{CacheLevel, Prefetcher};
-use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
+use crate::simd::{MAX_LANES, Simd, unroll_eight};
 use crate::tiling::{Aligned, REGISTER_TILE_ROWS};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 
@@ -62,7 +62,17 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
     ) -> [RowSums; ROWS] {
         /// Reduces the prefetches of a segment to one.
         const SPARSE: usize = INPUT_BLOCK_COLUMNS;
+        const MANY_TILES: usize = 3;
         let sums = [[0.0; GROUP_ROWS]; ROWS];
+        // Each of many tiles has few bytes to prefetch, and instructions for more would take the slots of arithmetic.
+        if const { S::HAS_NARROW_PRODUCTS && has_byte_codes(TYPE) && ROWS >= NARROW_TILE_ROWS - 1 }
+            && prefetcher.has_pass_count(MANY_TILES)
+        {
+            return prefetcher.run_at_fastest_level(
+                #[inline(always)]
+                |prefetcher| add_blocks::<S, TYPE, ROWS, MANY_TILES>(simd, group, rows, sums, prefetcher),
+            );
+        }
         // Arithmetic limits the other tiles, or no CPU with their instruction set needs another level.
         if const { S::LANES < MAX_LANES && !(S::HAS_NARROW_PRODUCTS && (ROWS <= 2 || has_byte_codes(TYPE))) } {
             return prefetcher.run_at_level(
@@ -168,7 +178,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUN
             codes[vector] = segment.load_codes(simd, step, first_lane + vector * S::LANES);
         }
         for row in 0..ROWS {
-            let input_codes = simd.splat_word(read_prefix(&inputs[row].codes[4 * step..]));
+            let input_codes = simd.load_splat_codes(&inputs[row].codes, step);
             let offset_term = inputs[row].load_offset_term(simd, term);
             for vector in 0..VECTORS {
                 let (sum, dot) = (&mut code_sums[row][vector], &mut dots[row][vector]);

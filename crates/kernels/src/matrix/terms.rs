@@ -162,19 +162,21 @@ impl<'a> TermProduct<'a> {
         simd.call_compiled(
             #[inline(always)]
             move || {
-                let bias = self.term_count as i64 * FIELD_BIAS;
+                let (bias, is_supported) = (self.term_count as i64 * FIELD_BIAS, self.term_count <= MAX_TERM_COUNT);
                 for (row, RowTerms { field_sums, field_union }) in (first_row..).zip(terms) {
-                    let field_union = field_union[..S::LANES].iter().fold(0, |union, fields| union | fields);
-                    if field_union >> FIELD_BITS != 0 || self.term_count > MAX_TERM_COUNT {
+                    let large_bits = simd.mask_words(read_prefix(field_union), u32::MAX << FIELD_BITS);
+                    if !is_supported || bytemuck::bytes_of(&large_bits) != bytemuck::bytes_of(&S::Words::zeroed()) {
                         self.add_large_terms(group, row);
                         continue;
                     }
-                    let add_fields =
-                        |(sum, &fields): (&mut i64, &u32)| *sum = sum.wrapping_add(i64::from(fields) - bias);
-                    let sums = self.output.sums.get_columns(self.output.targets[row].row, group);
+                    let (sums, field_sums) =
+                        (self.output.sums.get_columns(self.output.targets[row].row, group), *field_sums);
+                    let add_fields = |(sum, fields): (&mut i64, u32)| *sum = sum.wrapping_add(i64::from(fields) - bias);
                     // The usual length is a constant, so that its loop is unrolled.
                     match <&mut [i64; GROUP_ROWS]>::try_from(&mut *sums) {
-                        Ok(sums) => sums.iter_mut().zip(field_sums).for_each(add_fields),
+                        Ok(sums) => {
+                            (0..GROUP_ROWS).for_each(|column| add_fields((&mut sums[column], field_sums[column])))
+                        }
                         Err(_) => sums.iter_mut().zip(field_sums).for_each(add_fields),
                     }
                 }

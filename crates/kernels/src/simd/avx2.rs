@@ -71,7 +71,7 @@ where
             if HAS_VNNI {
                 add_products_fused(offset_term, codes, inputs)
             } else if range.offset > 0 {
-                add_halves(_mm256_maddubs_epi16(codes, inputs), offset_term)
+                start_products_narrow(offset_term, codes, inputs)
             } else {
                 _mm256_maddubs_epi16(codes, inputs)
             }
@@ -111,8 +111,20 @@ define_assembly! {
     "vpmaddubsw {product}, {codes}, {inputs}; vpaddw {sum}, {sum}, {product}", product
 }
 
-define_assembly! {
-    fn add_halves(sum, term): __m256i, ymm_reg, "avx2", "vpaddw {sum}, {sum}, {term}"
+/// Like `add_products_narrow`, but into a new register, because several sums start with the same `offset_term`.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn start_products_narrow(offset_term: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
+    let sum;
+    // SAFETY: the instructions use only these registers, and this function requires their target feature.
+    unsafe {
+        std::arch::asm!(
+            "vpmaddubsw {sum}, {codes}, {inputs}; vpaddw {sum}, {sum}, {offset_term}",
+            sum = out(ymm_reg) sum, offset_term = in(ymm_reg) offset_term, codes = in(ymm_reg) codes,
+            inputs = in(ymm_reg) inputs, options(nomem, nostack, preserves_flags)
+        );
+    }
+    sum
 }
 
 define_assembly! {

@@ -103,9 +103,40 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn load_splat_codes(self, codes: &[i8; 32], step: usize) -> __m512i {
+        macro_rules! select_step {
+            ($($step:literal)*) => {
+                match step {
+                    // SAFETY: `self` exists only on a CPU with this instruction set.
+                    $($step => unsafe { broadcast_codes::<$step>(codes) },)*
+                    _ => unreachable!("step {step} is not below 8"),
+                }
+            };
+        }
+        select_step!(0 1 2 3 4 5 6 7)
+    }
+
+    #[inline(always)]
     fn finish_pair_sum(self, sum: __m512i) -> __m512i {
         sum
     }
+}
+
+/// LLVM would select `vbroadcastss`, with which the products of Zen 4 take 5 to 7% longer.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn broadcast_codes<const STEP: usize>(codes: &[i8; 32]) -> __m512i {
+    const { assert!(STEP < 8) };
+    let words;
+    // SAFETY: the instruction reads four elements of `codes`, and this function requires its target feature.
+    unsafe {
+        std::arch::asm!(
+            "vpbroadcastd {words}, dword ptr [{codes} + 4 * {step}]",
+            words = out(zmm_reg) words, codes = in(reg) codes, step = const STEP,
+            options(pure, readonly, nostack, preserves_flags)
+        );
+    }
+    words
 }
 
 define_assembly! {

@@ -177,6 +177,12 @@ pub trait Simd: Compile {
         self.splat_word(word)
     }
 
+    /// `splat_word` for four of an input block's `codes`. `step` is a constant after inlining.
+    #[inline(always)]
+    fn load_splat_codes(self, codes: &[i8; 32], step: usize) -> Self::Words {
+        self.splat_word(read_prefix(&codes[4 * step..]))
+    }
+
     /// Returns `values`, which the compiler must compute before any later product. It would otherwise keep their
     /// operands in registers until their first use.
     #[inline(always)]
