@@ -2,6 +2,7 @@
 //!
 //! Query heads, hidden units and whole layers are repeated. In the two matrices that write to the residual stream, the
 //! blocks of the copies have a scale of zero. A kernel therefore reads and multiplies every byte, and adds exact zeros.
+//! The bits stay equal while the engine divides those matrices into terms of the same width, as from 512 to 6,144 columns.
 
 use crate::{convert_to_f32, gather_records};
 use anyhow::{Result, bail, ensure};

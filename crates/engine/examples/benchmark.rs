@@ -223,6 +223,7 @@ fn main() -> Result<()> {
     let state = &mut BatchState { random: ChaCha8Rng::seed_from_u64(0), sums: Vec::new(), packed: Vec::new() };
     let share = Share::divide_whole(&vec![1.0; member_count])[0];
     let (mut profile, has_head) = (build_profile(header)?, !options.layers_only);
+    profile.layers = (0..profile.layers.len() as u32).map(|layer| profile.select_layer_share(layer, share)).collect();
     if !has_head {
         profile.head = Default::default();
     }

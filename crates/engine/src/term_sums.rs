@@ -25,30 +25,49 @@ impl Block {
     pub const ALL: [Self; 2] = [Self::Attention, Self::FeedForward];
 }
 
-/// For each row of a segment, the sums of some of a block's terms. It keeps its memory for the next block.
+/// For each row of a segment, the sums of some of a block's terms. They stay packed, which takes a quarter of the
+/// memory, and leaves most of the packing and unpacking to all threads of a pool.
 #[derive(Clone, Debug, Default)]
 pub struct TermSums {
     width: usize,
-    /// May be longer than the rows.
-    values: Vec<i64>,
-    /// For each row, the value of the integer 1. NaN if a term of the row is NaN or too large.
+    rows: Vec<PackedRow>,
+    /// For each row, the value of the integer 1. NaN if the row's residual or one of its own terms is invalid.
     units: Vec<f32>,
     /// For each row, the weights with which several residual streams receive the sums.
     gains: Vec<f32>,
 }
 
-impl TermSums {
-    /// The most bytes that `pack_rows` appends for each row.
-    pub fn count_max_packed_bytes(hidden_size: usize) -> usize {
-        1 + hidden_size.div_ceil(RUN_LENGTH) * (1 + count_run_bytes(u64::BITS as u8))
+/// Packed rows, one after another, whose total is the sums of one row.
+#[derive(Clone, Debug, Default)]
+struct PackedRow {
+    bytes: Vec<u8>,
+    addend_count: usize,
+}
+
+impl PackedRow {
+    fn remove_addends(&mut self) {
+        self.bytes.clear();
+        self.addend_count = 0;
     }
 
+    /// `None` if an addend is invalid.
+    fn compute_total(&self, width: usize) -> Option<Vec<i64>> {
+        let (packer, mut total, mut bytes) = (BitPacker4x::new(), vec![0; width], &self.bytes[..]);
+        for _ in 0..self.addend_count {
+            bytes.split_off_first().filter(|is_valid| **is_valid != 0)?;
+            total.chunks_mut(RUN_LENGTH).for_each(|run| bytes = add_run(packer, bytes, run));
+        }
+        Some(total)
+    }
+}
+
+impl TermSums {
     pub fn get_row_count(&self) -> usize {
         self.units.len()
     }
 
     /// Replaces the rows with `rows` of a batch's buffers. Only `width` columns of `values` are sums.
-    pub(crate) fn copy_rows(
+    pub(crate) fn store_rows(
         &mut self,
         pool: &mut ComputePool,
         (values, width): (&Rows<i64>, usize),
@@ -58,14 +77,12 @@ impl TermSums {
         self.width = width;
         units.get_rows(rows.clone()).clone_into(&mut self.units);
         gains.get_rows(rows.clone()).clone_into(&mut self.gains);
-        let length = rows.len() * width;
-        if self.values.len() < length {
-            // Unlike `resize`, this leaves the first access to new pages to all threads.
-            self.values = vec![0; length];
-        }
-        let mut copies = Rows::new(&mut self.values[..length], rows.len(), width);
-        pool.map_rows(rows.len(), &mut copies, |row, copy| {
-            copy.copy_from_slice(&values.get_row(rows.start + row)[..width]);
+        self.rows.resize_with(rows.len(), PackedRow::default);
+        pool.map_rows(rows.len(), &mut Rows::new(&mut self.rows, rows.len(), 1), |row, packed| {
+            let sums = &values.get_row(rows.start + row)[..width];
+            packed[0].remove_addends();
+            pack_row((!self.units[row].is_nan()).then_some(sums), &mut packed[0].bytes);
+            packed[0].addend_count = 1;
         });
     }
 
@@ -86,60 +103,67 @@ impl TermSums {
         ensure_argument!(width == residual_width, "the sums update {width} columns; expected {residual_width}");
         pool.map_rows(row_count, activations, |row, activations| {
             let gains = &self.gains[row * gain_count..][..gain_count];
-            add_sums(isa, &mut activations[..width], gains, self.get_row(row), self.units[row]);
+            match self.rows[row].compute_total(self.width) {
+                Some(total) => add_sums(isa, &mut activations[..width], gains, &total, self.units[row]),
+                None => activations[..width].fill(f32::NAN),
+            }
         });
         Ok(())
     }
 
-    fn get_row(&self, row: usize) -> &[i64] {
-        &self.values[row * self.width..][..self.width]
-    }
-
     /// Appends `rows` to `bytes`, without loss. Panics unless `rows` exist.
     pub fn pack_rows(&self, rows: Range<usize>, bytes: &mut Vec<u8>) {
-        let packer = BitPacker4x::new();
-        bytes.reserve(rows.len() * self.width * size_of::<u16>());
+        let rows = &self.rows[..self.get_row_count()][rows];
+        bytes.reserve(rows.iter().map(|row| row.bytes.len() / row.addend_count).sum());
         for row in rows {
-            let is_valid = !self.units[row].is_nan();
-            bytes.push(is_valid.into());
-            self.get_row(row).chunks(RUN_LENGTH).filter(|_| is_valid).for_each(|run| pack_run(packer, run, bytes));
+            match row.addend_count {
+                1 => bytes.extend_from_slice(&row.bytes),
+                _ => pack_row(row.compute_total(self.width).as_deref(), bytes),
+            }
         }
     }
 
     /// Adds the result of another member's `pack_rows` to the same `rows`. An error changes nothing.
     pub fn add_packed(&mut self, rows: Range<usize>, bytes: &[u8]) -> Result<(), EngineError> {
-        self.combine_packed(rows, bytes, i64::wrapping_add)
+        self.append_addends(rows, bytes, |_| {})
     }
 
     /// Like `add_packed`, but replaces the sums with a total that includes them.
     pub fn set_packed(&mut self, rows: Range<usize>, bytes: &[u8]) -> Result<(), EngineError> {
-        self.combine_packed(rows, bytes, |_, total| total)
+        self.append_addends(rows, bytes, PackedRow::remove_addends)
     }
 
-    fn combine_packed(
+    fn append_addends(
         &mut self,
         rows: Range<usize>,
         mut bytes: &[u8],
-        combine: impl Fn(i64, i64) -> i64,
+        prepare_row: fn(&mut PackedRow),
     ) -> Result<(), EngineError> {
         let (row_count, width, byte_count) = (self.get_row_count(), self.width, bytes.len());
         ensure_argument!(rows.end <= row_count, "rows {rows:?} exceed row_count {row_count} of the sums");
-        ensure_argument!(
-            rows.clone().try_fold(bytes, |bytes, _| skip_row(bytes, width)).is_some_and(<[u8]>::is_empty),
-            "{byte_count} bytes are not the packed sums of rows {rows:?} of width {width}"
-        );
-        let packer = BitPacker4x::new();
-        for row in rows {
-            if bytes.split_off_first() == Some(&0) {
-                self.units[row] = f32::NAN;
-                continue;
-            }
-            for run in self.values[row * width..][..width].chunks_mut(RUN_LENGTH) {
-                bytes = combine_run(packer, bytes, run, &combine);
-            }
+        let split_row = |_| bytes.split_off(..bytes.len() - skip_row(bytes, width)?.len());
+        let addends = rows.clone().map(split_row).collect::<Option<Vec<_>>>();
+        let addends = addends.filter(|_| bytes.is_empty()).ok_or_else(|| {
+            EngineError::InvalidArgument(format!(
+                "{byte_count} bytes are not the packed sums of rows {rows:?} of width {width}"
+            ))
+        })?;
+        for (row, addend) in self.rows.iter_mut().skip(rows.start).zip(addends) {
+            prepare_row(row);
+            row.bytes.reserve_exact(addend.len());
+            row.bytes.extend_from_slice(addend);
+            row.addend_count += 1;
         }
         Ok(())
     }
+}
+
+/// `sums` is `None` for an invalid row.
+fn pack_row(sums: Option<&[i64]>, bytes: &mut Vec<u8>) {
+    let (packer, values) = (BitPacker4x::new(), sums.unwrap_or_default());
+    bytes.reserve(1 + values.len() * size_of::<u16>());
+    bytes.push(sums.is_some().into());
+    values.chunks(RUN_LENGTH).for_each(|run| pack_run(packer, run, bytes));
 }
 
 fn count_run_bytes(bit_count: u8) -> usize {
@@ -169,23 +193,20 @@ fn pack_run(packer: BitPacker4x, run: &[i64], bytes: &mut Vec<u8>) {
     }
 }
 
-/// Returns the bytes after the run, with which `bytes` must start.
-fn combine_run<'a>(
-    packer: BitPacker4x,
-    bytes: &'a [u8],
-    run: &mut [i64],
-    combine: impl Fn(i64, i64) -> i64,
-) -> &'a [u8] {
-    let decode_zigzag = |code: u64| (code >> 1) as i64 ^ -((code & 1) as i64);
+/// Adds the packed run with which `bytes` start, and returns the bytes after it.
+fn add_run<'a>(packer: BitPacker4x, bytes: &'a [u8], run: &mut [i64]) -> &'a [u8] {
     let ([low_count, high_count], mut low_words) = (split_bit_count(bytes[0]), [0; RUN_LENGTH]);
     let low_bytes = packer.decompress(&bytes[1..], &mut low_words, low_count);
     if high_count == 0 {
-        run.iter_mut().zip(&low_words).for_each(|(sum, &low)| *sum = combine(*sum, decode_zigzag(low.into())));
+        for (sum, &code) in run.iter_mut().zip(&low_words) {
+            *sum = sum.wrapping_add(((code >> 1) ^ (code & 1).wrapping_neg()).cast_signed().into());
+        }
     } else {
         let mut high_words = [0; RUN_LENGTH];
         packer.decompress(&bytes[1 + low_bytes..], &mut high_words, high_count);
         for (sum, (&low, &high)) in run.iter_mut().zip(low_words.iter().zip(&high_words)) {
-            *sum = combine(*sum, decode_zigzag(u64::from(high) << u32::BITS | u64::from(low)));
+            let code = u64::from(high) << u32::BITS | u64::from(low);
+            *sum = sum.wrapping_add(((code >> 1) ^ (code & 1).wrapping_neg()).cast_signed());
         }
     }
     &bytes[1 + count_run_bytes(bytes[0])..]
@@ -210,7 +231,18 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     fn create_sums(width: usize, values: Vec<i64>) -> TermSums {
-        TermSums { width, units: vec![1.0; values.len() / width], values, gains: Vec::new() }
+        let create_row = |sums| {
+            let mut row = PackedRow { bytes: Vec::new(), addend_count: 1 };
+            pack_row(Some(sums), &mut row.bytes);
+            row
+        };
+        let rows = Vec::from_iter(values.chunks(width).map(create_row));
+        TermSums { width, units: vec![1.0; rows.len()], rows, gains: Vec::new() }
+    }
+
+    /// Omits invalid rows.
+    fn list_totals(sums: &TermSums) -> Vec<i64> {
+        sums.rows.iter().filter_map(|row| row.compute_total(sums.width)).flatten().collect()
     }
 
     fn pack_rows(sums: &TermSums, rows: Range<usize>) -> Vec<u8> {
@@ -227,13 +259,12 @@ mod tests {
             (values[width], values[width + 1]) = (i64::MIN >> (64 - bit_count), i64::MAX >> (64 - bit_count));
             let bytes = pack_rows(&create_sums(width, values.clone()), 1..3);
             assert!(bytes.len() <= 2 * (4 + 3 * RUN_LENGTH * bit_count / 8), "bit_count {bit_count}");
-            assert!(bytes.len() <= 2 * TermSums::count_max_packed_bytes(width));
             let mut sums = create_sums(width, vec![5; 3 * width]);
             sums.add_packed(1..3, &bytes).unwrap();
             values[..width].fill(0);
-            assert_eq!(sums.values, Vec::from_iter(values.iter().map(|value| value.wrapping_add(5))));
+            assert_eq!(list_totals(&sums), Vec::from_iter(values.iter().map(|value| value.wrapping_add(5))));
             sums.set_packed(1..3, &bytes).unwrap();
-            assert_eq!(sums.values[width..], values[width..]);
+            assert_eq!(list_totals(&sums)[width..], values[width..]);
         }
     }
 
@@ -249,11 +280,12 @@ mod tests {
 
     #[test]
     fn an_invalid_row_invalidates_only_that_row_of_the_total() {
-        let (mut contribution, mut total) = (create_sums(2, vec![1, 2, 3, 4]), create_sums(2, vec![10; 4]));
-        contribution.units[0] = f32::NAN;
-        total.add_packed(0..2, &pack_rows(&contribution, 0..2)).unwrap();
-        assert!(total.units[0].is_nan());
-        assert_eq!((total.units[1], total.get_row(1)), (1.0, &[13, 14][..]));
+        let (mut total, mut bytes) = (create_sums(2, vec![10; 4]), Vec::new());
+        pack_row(None, &mut bytes);
+        pack_row(Some(&[3, 4]), &mut bytes);
+        total.add_packed(0..2, &bytes).unwrap();
+        assert_eq!(list_totals(&total), [13, 14]);
+        assert_eq!(pack_rows(&total, 0..1), [0]);
     }
 
     #[test]
@@ -265,7 +297,7 @@ mod tests {
         assert!(sums.add_packed(1..3, &bytes).is_err());
         assert!(sums.add_packed(0..1, &[2]).is_err());
         assert!(sums.add_packed(0..1, &[&[1, 65][..], &[0; 65 * 16 + 1]].concat()).is_err());
-        assert_eq!(sums.values, Vec::from_iter(-200..200));
+        assert_eq!(list_totals(&sums), Vec::from_iter(-200..200));
     }
 
     proptest! {
@@ -275,9 +307,9 @@ mod tests {
             let mut bytes = pack_rows(&sums, 0..1);
             let length = bytes.len();
             changes.into_iter().for_each(|(index, byte)| bytes[index % length] = byte);
-            if sums.add_packed(0..1, &bytes).is_err() {
-                prop_assert_eq!(sums.values, vec![-1; 130]);
-            }
+            let is_accepted = sums.add_packed(0..1, &bytes).is_ok();
+            let totals = list_totals(&sums);
+            prop_assert!(is_accepted || totals == [-1; 130]);
         }
     }
 }

@@ -93,8 +93,8 @@ pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
 
 /// What a member of a group needs beyond that: the sums of the rows in flight, as computed, sent and received.
 pub fn compute_exchange_bytes(profile: &ModelProfile) -> u64 {
-    /// An `i64`, and two packed values of the largest size.
-    const BYTES_PER_VALUE: u64 = 8 + 2 * 7;
+    /// Three packed values of nearly the largest size. Most take 2 bytes.
+    const BYTES_PER_VALUE: u64 = 22;
     let value_count = profile.activation_bytes_per_token / size_of::<f32>() as u64;
     u64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) * value_count * BYTES_PER_VALUE
 }

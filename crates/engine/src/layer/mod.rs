@@ -228,7 +228,7 @@ impl Layer {
         let values = (&sums.values, context.config.hidden_size);
         for Span { first_row, row_count, .. } in context.batch.list_spans() {
             let output = &mut outputs[context.batch.get_rows()[first_row].segment_index];
-            output.copy_rows(context.pool, values, [&sums.units, &gains], first_row..first_row + row_count);
+            output.store_rows(context.pool, values, [&sums.units, &gains], first_row..first_row + row_count);
         }
     }
 

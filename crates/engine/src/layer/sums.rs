@@ -5,7 +5,7 @@ use crate::ComputePool;
 use crate::arena::Arena;
 use crate::layout::Matrix;
 use crate::pool::{Share, divide_range};
-use crate::product::TaskSplit;
+use crate::product::{TaskSplit, round_group_limit};
 use crate::profile::MAX_BATCH_ROWS;
 use crate::rows::Rows;
 use crossbeam_utils::CachePadded;
@@ -29,6 +29,10 @@ const PADDING_COLUMNS: usize = 8;
 
 /// The sums of a panel's groups stay in a core's cache while the thread passes over all products.
 const MAX_PANEL_BYTES: usize = 4 << 20;
+
+/// A task that takes a lock reads up to this many weight bytes, as long as each thread's panel has tasks to steal.
+const LOCKED_TASK_BYTES: usize = 256 << 10;
+const MIN_PANEL_TASKS: usize = 6;
 
 /// Panels and their tasks that are this many apart share a lock.
 const LOCK_PANEL_COUNT: usize = 16;
@@ -82,7 +86,13 @@ pub(super) struct TermTasks {
 impl TermTasks {
     /// `shape` is that of the widest product, and each product has about `input_row_count` rows.
     pub fn new(shape: &MatrixShape, input_row_count: usize, product_count: usize, thread_count: usize) -> Self {
-        let split = TaskSplit::new(shape, input_row_count);
+        let mut split = TaskSplit::new(shape, input_row_count);
+        if product_count > 1 {
+            let group_limit = (LOCKED_TASK_BYTES / shape.get_group_bytes())
+                .min(shape.get_group_count() / (MIN_PANEL_TASKS * thread_count));
+            let group_limit = round_group_limit(group_limit, shape.count_concurrent_groups(input_row_count));
+            split = TaskSplit::with_group_limit(shape.get_group_count(), group_limit);
+        }
         let sum_bytes =
             (input_row_count * product_count).min(MAX_BATCH_ROWS) * shape.get_row_count() * size_of::<i64>();
         let panel_count = sum_bytes.div_ceil(MAX_PANEL_BYTES).next_multiple_of(thread_count).clamp(1, split.task_count);
