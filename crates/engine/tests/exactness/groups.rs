@@ -5,7 +5,7 @@ use layerpool_engine::{Block, TermSums};
 use layerpool_types::{StateAccess, StateCapacity};
 use rand::seq::IndexedMutRandom;
 
-const ARCHITECTURES: [&str; 15] = [
+pub const ARCHITECTURES: [&str; 15] = [
     "llama",
     "qwen2",
     "qwen3",

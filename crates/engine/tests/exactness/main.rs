@@ -376,8 +376,9 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
 
 #[test]
 fn only_a_model_that_overflows_gives_a_token_with_invalid_logits() {
-    let model = SyntheticSpec::build_small("qwen3moe").open_model().unwrap();
-    for (residual_scale, is_invalid) in [(1e6, false), (1e14, true)] {
+    let cases = groups::ARCHITECTURES.into_iter().flat_map(|name| [(name, 1e3, false), (name, 1e16, true)]);
+    for (architecture, residual_scale, is_invalid) in cases {
+        let model = SyntheticSpec::build_small(architecture).open_model().unwrap();
         let mut metadata = model.get_metadata().clone();
         metadata.header.config.residual_scale = residual_scale;
         let read_shard = |&key| {
@@ -387,14 +388,14 @@ fn only_a_model_that_overflows_gives_a_token_with_invalid_logits() {
         };
         let model = ModelFile::new(metadata, model.get_header().shards.keys().map(read_shard).collect());
         let (mut reference, mut flags) =
-            (Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap(), Vec::new());
-        reference.generate_tokens(&GenerationRequest::new(vec![1, 2, 3], 2), |event| {
+            (Reference::load_model(&model, 320, 2, Isa::detect_best()).unwrap(), Vec::new());
+        reference.generate_tokens(&GenerationRequest::new(vec![1; 300], 2), |event| {
             if let GenerationEvent::Token(token) = event {
                 flags.push(token.has_invalid_logits);
             }
             true
         });
-        assert_eq!(flags, [is_invalid; 2]);
+        assert_eq!(flags, [is_invalid; 2], "{architecture}");
     }
 }
 
