@@ -14,7 +14,7 @@ use layerpool_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
     io,
     sync::{
@@ -206,6 +206,7 @@ impl PageService {
         let request =
             Request::ListChanges { format_tag: format.compute_tag(), sections: sections.clone(), purpose: *purpose };
         let (mut is_complete, mut skipped_bytes, mut is_first_listing) = (true, 0, true);
+        let mut batches = VecDeque::new();
         loop {
             follower.expect_copy(MAX_COPY_DELAY);
             let listing: Listing = client.send_request(&request).await?;
@@ -215,9 +216,12 @@ impl PageService {
                 self.record_computed_pages(&listing);
             }
             let mut has_new_files = !listing.is_empty();
-            let missing_files = self.find_missing_files(listing, sections).await?;
-            let mut remaining_bytes: u64 = missing_files.iter().map(MissingFile::count_bytes).sum();
-            for files in split_into_batches(missing_files) {
+            let new_batches = split_into_batches(self.find_missing_files(listing, sections).await?);
+            batches = new_batches.chain(batches).collect();
+            let mut remaining_bytes: u64 = batches.iter().flatten().map(MissingFile::count_bytes).sum();
+            // A backup lists again meanwhile, so that the pages of running sessions precede those of ended ones.
+            let listing_due = Instant::now() + POLL_INTERVAL;
+            while let Some(files) = batches.pop_front() {
                 *follower.state.lock() = SourceState::Ahead;
                 if let Some((deadline, byte_count)) = &mut *follower.backlog.lock() {
                     *deadline = if is_first_listing { Instant::now().min(*deadline) } else { *deadline };
@@ -225,6 +229,13 @@ impl PageService {
                 }
                 remaining_bytes -= files.iter().map(MissingFile::count_bytes).sum::<u64>();
                 skipped_bytes += self.copy_files(&mut client, follower, files).await?;
+                if *purpose == CopyPurpose::Backup && Instant::now() >= listing_due {
+                    break;
+                }
+            }
+            if !batches.is_empty() {
+                is_first_listing = false;
+                continue;
             }
             follower.skipped_bytes.store(skipped_bytes, Relaxed);
             *follower.backlog.lock() = None;

@@ -266,6 +266,21 @@ async fn pages_that_a_backup_is_late_to_copy_count_as_missing() {
 }
 
 #[tokio::test]
+async fn backup_copies_a_new_page_before_its_backlog_of_old_ones() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let _source = disks[0].start_service(&transports[0]);
+    // At a quarter of this rate, the old pages take 20 s.
+    let backup = disks[1].start_service_at_rate(&transports[1], 1_000_000);
+    (0..150).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 100 + u64::from(token)));
+    backup.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| disks[1].has_page(0)).await;
+    disks[0].write_page(&derive_key(150), 0..4, 0);
+    wait_until(|| disks[1].has_page(150)).await;
+    assert!(!disks[1].has_page(149), "the oldest page was copied before the new one");
+    wait_until(|| (0..150).all(|token| disks[1].has_page(token))).await;
+}
+
+#[tokio::test]
 async fn pages_count_as_missing_while_their_write_is_late_or_their_source_does_not_answer() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let backup = disks[1].start_service(&transports[1]);
