@@ -11,12 +11,12 @@ use crate::{
     sum_assigned_bytes, sum_shard_disk_bytes,
 };
 use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 /// What the placement of an added model depends on besides `Inputs`, whose pool has only the budgets that other models leave.
 pub struct AddedInputs {
-    /// The nodes that compute for another model.
-    pub shared_nodes: BTreeSet<NodeId>,
+    /// The number of other models on each node that has one.
+    pub model_counts: BTreeMap<NodeId, u64>,
     /// Of this model's draining chains. A new chain waits for their memory only if it fits nowhere else.
     pub draining_stages: Vec<Stage>,
     /// Whether a reachable node can send each shard.
@@ -62,7 +62,7 @@ fn propose_change(context: &Context, inputs: Inputs, added: &AddedInputs) -> Opt
     };
     let describe_cause = || format!("{}; ", describe_repair_cause(context, chain));
     let is_draining = |id| pool.nodes.get(id).is_some_and(|node| node.availability == Availability::Draining);
-    let is_shared = |stages: &[Stage]| stages.iter().any(|stage| added.shared_nodes.contains(&stage.node));
+    let is_shared = |stages: &[Stage]| stages.iter().any(|stage| added.model_counts.contains_key(&stage.node));
     let is_fetching = || current.phase == ChainPhase::Pending && context.sum_missing_bytes(&[chain.into()]) > 0;
     if current.is_broken {
         build_proposal(ChangeKind::Repair, find_standby(context, inputs).or_else(search_anywhere), describe_cause())
@@ -114,8 +114,8 @@ fn search_layout(
             node: id,
             memory_bytes: get_usable_bytes(node.budget_bytes).saturating_sub(draining_bytes),
             disk_bytes: node.disk_budget_bytes.saturating_sub(used_disk_bytes),
-            is_shared: added.shared_nodes.contains(&id),
-            bytes_per_second: node.speed?.read_bytes_per_second,
+            is_shared: added.model_counts.contains_key(&id),
+            bytes_per_second: node.speed?.read_bytes_per_second / (1 + added.model_counts.get(&id).unwrap_or(&0)),
         })
     });
     let has_path = |left, right| context.get_usable_hop((left, right)).is_some();
@@ -130,7 +130,7 @@ pub struct FreeCapacity {
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     pub is_shared: bool,
-    /// Of a decode step's reads.
+    /// Of a decode step's reads, as far as other models leave it.
     pub bytes_per_second: u64,
 }
 

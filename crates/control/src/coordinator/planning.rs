@@ -267,7 +267,8 @@ impl Planning {
         self.departure_times
             .retain(|id, time| !is_ready(current, id) && step.now < *time + Timer::StandbyAbsenceTimeout);
         inputs.awaited_nodes.extend(self.departure_times.keys());
-        inputs.reserved_bytes = step.reservations.list_other_bytes();
+        inputs.reserved_bytes =
+            step.reservations.iter_used_nodes().map(|id| (id, step.reservations.sum_other_bytes(id))).collect();
         if self.arrival_count > inputs.present_nodes.len() / NODES_PER_STRAGGLER {
             (self.arrival_time, self.arrival_count) = (step.now, 0);
         }

@@ -8,7 +8,11 @@ use super::{
     chain_health::{ChainHealth, ChainMonitor},
     transition::can_serve_requests,
 };
-use crate::{chain_status::ChainStatus, deployment::Deployment, members::Members};
+use crate::{
+    chain_status::{ChainState, ChainStatus},
+    deployment::Deployment,
+    members::Members,
+};
 use layerpool_planner::{Pool, compute_node_bytes, get_share_disk_bytes, get_usable_bytes, sum_assigned_bytes};
 use layerpool_types::{
     Chain, ChainPhase, ContentHash, DeploymentId, ModelProfile, NodeFacts, NodeId, ShardKey, Share, Stage,
@@ -18,7 +22,7 @@ use std::{
     sync::Arc,
 };
 
-/// By model and key, since deployments of one model share their shards.
+/// By model, key and share, since deployments of one model share their shards.
 pub(super) type ShardSizes = BTreeMap<(ContentHash, ShardKey, Share), u64>;
 
 #[derive(Default)]
@@ -104,10 +108,10 @@ impl Reservations {
         if self.higher_rows.is_empty() { 0 } else { self.sum_other_bytes(node) }
     }
 
-    /// The result of `sum_other_bytes` for each node where it is positive.
-    pub fn list_other_bytes(&self) -> BTreeMap<NodeId, u64> {
-        let nodes = self.higher_rows.iter().chain(&self.lower_rows).flat_map(|(_, reservations)| reservations.keys());
-        nodes.map(|node| (*node, self.sum_other_bytes(*node))).filter(|(_, byte_count)| *byte_count > 0).collect()
+    /// Has a node once for each other deployment that holds memory there.
+    pub fn iter_used_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let reservations = self.higher_rows.iter().chain(&self.lower_rows).flat_map(|(_, row)| row.iter());
+        reservations.filter(|(_, reservation)| reservation.memory_bytes > 0).map(|(node, _)| *node)
     }
 
     /// Lowers the budgets of `pool`, which is for `model`, to what the other deployments leave.
@@ -210,20 +214,20 @@ pub(super) fn reserve_deployment(step: &mut Step, chain_monitor: &ChainMonitor) 
             reservation.stage_shards.extend(list_stage_shards(step.members, deployment, chain, node));
             reservation.is_loading |= status.is_pending() || status.is_broken();
             reservation.is_urgent |= is_urgent && !is_loaded;
-            chains_by_node.entry(node).or_default().push((&**chain, status.is_target()));
+            chains_by_node.entry(node).or_default().push((&**chain, &**status));
         }
     }
     for (node, chains) in chains_by_node {
-        let sum_bytes = |target_values: &[bool]| {
-            let selected = chains.iter().filter(|(_, is_target)| target_values.contains(is_target));
+        let sum_bytes = |is_included: fn(&ChainStatus) -> bool| {
+            let selected = chains.iter().filter(|(_, status)| is_included(status));
             deployment.sum_memory_bytes(selected.map(|(chain, _)| *chain), node)
         };
-        // Old and new chains that do not fit together hold the memory in turn.
+        // Old and new chains hold the memory in turn if they do not fit together, or if the old one serves nobody.
         let fits =
             |byte_count: &u64| byte_count + step.reservations.sum_fixed_bytes(node) <= step.get_usable_bytes(node);
-        let total_bytes = Some(sum_bytes(&[true, false])).filter(fits);
-        row.entry(node).or_default().memory_bytes =
-            total_bytes.unwrap_or_else(|| sum_bytes(&[true]).max(sum_bytes(&[false])));
+        let joint_bytes = Some(sum_bytes(|status| status.state != ChainState::Replaced)).filter(fits).unwrap_or(0);
+        let peak_bytes = sum_bytes(ChainStatus::is_target).max(sum_bytes(|status| !status.is_target()));
+        row.entry(node).or_default().memory_bytes = joint_bytes.max(peak_bytes);
     }
     for (node, byte_count) in &chain_monitor.reclamations.preempting_bytes {
         row.entry(*node).or_default().memory_bytes += byte_count;
@@ -258,7 +262,7 @@ fn list_stage_shards(members: &Members, deployment: &Deployment, chain: &Chain, 
         .unwrap_or_default()
 }
 
-/// The sizes of `keys` and of the metadata. Empty if `node` reads `model` from its source.
+/// The sizes of `shards` and of the metadata. Empty if `node` reads `model` from its source.
 pub(super) fn list_shard_sizes(
     members: &Members,
     node: NodeId,

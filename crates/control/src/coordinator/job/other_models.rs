@@ -33,10 +33,12 @@ impl PlanJob {
         let has_source =
             |key| holders.clone().any(|(_, member)| member.facts.can_send_shard(inputs.workload.model, key));
         let drafters = self.state.drafters.iter_rows().filter(|(_, drafter)| drafter.page_count > 0).map(|(id, _)| id);
+        let mut model_counts = BTreeMap::new();
+        self.reservations.iter_used_nodes().chain(drafters).for_each(|id| *model_counts.entry(id).or_default() += 1);
         let draining =
             self.deployment.list_chains().filter(|(_, _, status)| status.get_phase() == ChainPhase::Draining);
         let added = AddedInputs {
-            shared_nodes: self.reservations.list_other_bytes().into_keys().chain(drafters).collect(),
+            model_counts,
             draining_stages: draining.flat_map(|(_, chain, _)| chain.stages.clone()).collect(),
             has_sources: list_weight_shards(&inputs.workload.profile).chain([ShardKey::Metadata]).all(has_source),
         };
@@ -49,7 +51,7 @@ impl PlanJob {
 
     /// The pools that the default model prefers: without the added models' chains, and else without their standbys.
     fn list_preferred_pools(&self, pool: &Pool) -> impl Iterator<Item = Pool> {
-        let has_others = self.deployment.is_default() && !self.reservations.list_other_bytes().is_empty();
+        let has_others = self.deployment.is_default() && self.reservations.iter_used_nodes().next().is_some();
         [Reservations::sum_other_bytes, Reservations::sum_standby_bytes].into_iter().filter(move |_| has_others).map(
             |sum_bytes| {
                 let mut pool = pool.clone();

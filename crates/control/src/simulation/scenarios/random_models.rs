@@ -4,12 +4,12 @@
 use crate::{
     Workload,
     simulation::{
-        World, build_workload,
+        WIRED_LINK, World, build_workload,
         seeds::assert_seeds_pass,
         steps::{FAULTS, build_host_fleet},
     },
 };
-use layerpool_types::DraftModel;
+use layerpool_types::{Availability, DraftModel};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -84,4 +84,51 @@ fn run_changes(seed: u64) -> Result<(), String> {
 #[test]
 fn every_chain_has_its_own_model_through_random_changes() {
     assert_seeds_pass(16, run_changes);
+}
+
+/// Each round runs a stream on the default model and on two added ones, and then takes one machine away for a while.
+fn run_losses(seed: u64) -> Result<(), String> {
+    // Any three hosts hold all models.
+    let fleet = [vec![(0, WIRED_LINK)], vec![(10, WIRED_LINK); 5]].concat();
+    let mut world = World::new(seed, &fleet, None);
+    world.install_models(0, 0..8);
+    world.run_until(DEMAND_TIMEOUT, World::has_recovered)?;
+    let Workload { model: hash, profile, .. } = build_workload(5);
+    world.select_draft(DraftModel { hash, profile });
+    for (name, model_index) in ADDED_NAMES.into_iter().zip(6..) {
+        world.run_request(0, world.build_addition(name, Some(build_workload(model_index)))).unwrap();
+    }
+    let is_settled = |world: &World| {
+        world.has_all_slots() && world.list_serving_added_chains().len() == 2 && world.iter_added_chains().count() == 2
+    };
+    for _ in 0..CHANGE_COUNT {
+        // Plans list their substitute standbys within this time.
+        world.run_for(Duration::from_secs(70))?;
+        world
+            .run_until(RECOVERY_TIMEOUT, is_settled)?
+            .ok_or_else(|| format!("no recovery:\n{}", world.describe_plans()))?;
+        (world.request_time, world.stream_start_time) = (Duration::from_secs(600), Some(world.now));
+        world.start_added_streams();
+        world.run_for(Duration::from_secs(2))?;
+        let (target, fault) = (world.random.random_range(1..6), FAULTS.get(world.random.random_range(0..5)));
+        match fault {
+            Some(fault) => world.start_fault(*fault, target),
+            None => world.set_availability(target, Availability::Paused),
+        }
+        world.run_for(Duration::from_secs(45))?;
+        if !world.is_stream_running()
+            || !world.streams.added.iter().all(|stream| world.is_chain_linked(stream.chain_id))
+        {
+            return Err(format!("a stream does not run after {fault:?} of {target}\n{}", world.describe_plans()));
+        }
+        world.end_fault(target);
+        world.set_availability(target, Availability::Available);
+        (world.request_time, world.stream_start_time, world.streams.added) = (Duration::from_secs(1), None, Vec::new());
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_of_all_models_outlast_the_loss_of_any_machine() {
+    assert_seeds_pass(16, run_losses);
 }
