@@ -1,6 +1,6 @@
 # Scripted fault cases fail outside CI
 
-Status: partly fixed. Three cases fail, and the slow machine among 1,000 nodes [cannot be told from the others on shared cores](../thousand-nodes.md#the-slow-machine).
+Status: partly fixed. The three cases at the end pass on cores of their own, two of them [after a fix](../one-lifecycle.md#real-processes). `throttled-stage` may still fail on a busy machine, and the slow machine among 1,000 nodes [cannot be told from the others on shared cores](../thousand-nodes.md#the-slow-machine).
 
 **Found by** model-run checks of aaf55d4e.
 
