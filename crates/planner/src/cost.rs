@@ -7,7 +7,7 @@
 use crate::{Pool, Traffic, Workload, links::Links, pass_time::Batch};
 use layerpool_types::{
     ChainLoad, ChunkCost, ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage,
-    TYPICAL_PROMPT_TIME_SHARE,
+    TYPICAL_PROMPT_TIME_SHARE, list_group_speeds, list_groups,
 };
 use std::{
     iter::Sum,
@@ -26,6 +26,8 @@ const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 pub(crate) const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
 const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
+/// The size of a member's packed sums, as a fraction of the activations of the same rows.
+const PACKED_SUM_FRACTION: f64 = 0.4;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
@@ -299,10 +301,15 @@ impl<'a> CostModel<'a> {
 
     fn build_cycle(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> Option<Cycle> {
         let mut cycle = Cycle::default();
+        let speeds = list_group_speeds(stages, |stage| pool.nodes.get(&stage.node)?.speed)?;
+        for (members, (_, speed)) in list_groups(stages).zip(speeds) {
+            let loads = members[0].get_layers().map(|layer| self.compute_layer_load(&speed, layer as usize));
+            cycle.add_stage(members[0].node, loads.sum());
+            if members.len() > 1 {
+                cycle.add_hop(self.compute_exchange_cost(links, members)?);
+            }
+        }
         for (index, stage) in stages.iter().enumerate() {
-            let speed = pool.nodes.get(&stage.node)?.speed?;
-            let loads = stage.get_layers().map(|layer| self.compute_layer_load(&speed, layer as usize));
-            cycle.add_stage(stage.node, loads.sum());
             let next_node = stages[(index + 1) % stages.len()].node;
             if next_node != stage.node {
                 let link = links.estimate_hop((stage.node, next_node))?;
@@ -310,6 +317,27 @@ impl<'a> CostModel<'a> {
             }
         }
         (!stages.is_empty()).then_some(cycle)
+    }
+
+    /// Each exchange waits for the slowest of the links between `members`.
+    fn compute_exchange_cost(&self, links: &Links, members: &[Stage]) -> Option<HopCost> {
+        let (mut delay_seconds, mut row_seconds) = (0.0f64, 0.0f64);
+        for (from, to) in members.iter().flat_map(|from| members.iter().map(move |to| (from.node, to.node))) {
+            if from != to {
+                let cost = HopCost::from_link(self.profile, links.estimate_hop((from, to))?, false);
+                delay_seconds = delay_seconds.max(cost.delay_seconds);
+                row_seconds = row_seconds.max(PACKED_SUM_FRACTION * cost.transfer_seconds);
+            }
+        }
+        let (exchange_count, peer_count) = (f64::from(2 * members[0].layer_count), (members.len() - 1) as f64);
+        // A decode row goes to every peer. A prompt row's parts go to their reducers, and come back.
+        let prompt_row_count = self.traffic.prompt_ratio * 2.0 * peer_count / (peer_count + 1.0);
+        let prompt_seconds = exchange_count * prompt_row_count * row_seconds;
+        Some(HopCost {
+            delay_seconds: exchange_count * delay_seconds * (1.0 - self.traffic.draft_acceptance),
+            transfer_seconds: exchange_count * peer_count * row_seconds + prompt_seconds,
+            parallel_seconds: self.parallel_fraction * prompt_seconds,
+        })
     }
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {

@@ -103,3 +103,29 @@ fn the_output_head_goes_to_the_faster_of_two_machines_that_differ_within_their_e
         assert_eq!(simulation.list_used_names().last(), Some(&faster_name));
     }
 }
+
+/// Six chats on 20 machines with one thread and one real-size layer each, as in `journal/groups-measured.md`.
+fn predict_group_speed(member_count: usize, delay_ms: f64) -> f64 {
+    let fleet = format!(
+        "switch = [{{ name = 'core' }}]\n[[machine]]\nname = 'node'\ncount = 20\nbudget = '9 GB'\ncores = 1\n\
+         links = [{{ to = 'core', rate = '1500 Mbit/s', delay_ms = {delay_ms:?} }}]\n\
+         speed = {{ read_gb_per_second = 17.5, matrix_gop_per_second = 263, attention_gop_per_second = 151 }}"
+    );
+    let shares = Share::divide_whole(&vec![1.0; member_count]);
+    let build_stage =
+        |(index, &share)| ForcedStage { node: format!("node-{index}"), layer_count: member_count as u32, share };
+    let forced_placement = Some((0..20).zip(shares.iter().cycle()).map(build_stage).collect());
+    let workload = Workload { forced_placement, ..build_workload("studio,layers=20", 6, 32_768) };
+    let mut simulation = Simulation::new(fleet.parse().unwrap(), workload);
+    simulation.run_until_active();
+    simulation.get_node_mut("node-0").traffic = build_traffic(100_000, 4, 4000);
+    simulation.predict_speed()
+}
+
+#[test]
+fn groups_are_predicted_to_gain_only_on_links_with_little_delay() {
+    let speeds = [0.05, 1.0, 10.0].map(|delay_ms| [1, 2, 4].map(|count| predict_group_speed(count, delay_ms)));
+    println!("tokens/s by delay and member count: {speeds:.2?}");
+    assert!(speeds[0].is_sorted() && speeds[0][2] > 1.2 * speeds[0][0]);
+    assert!(speeds[2][0] > speeds[2][1].max(speeds[2][2]));
+}
