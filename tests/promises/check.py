@@ -18,6 +18,8 @@ OBSERVATION_DELAY_SECONDS = 3
 LISTEN_DELAY_SECONDS = 3
 INTERRUPTION_REASONS = ("stage-unavailable", "preempted", "resuming")
 LENGTH_REASONS = ("length", "incomplete", "max_tokens", "model_context_window_exceeded")
+# A share is a range of these units. A stage that is in no group has all of them.
+SHARE_UNIT_COUNT = 40320
 
 
 def describe_request(record):
@@ -45,6 +47,22 @@ def collect_chain_models(events):
     return {chain_id: models[context] for chain_id, context in contexts if context in models}
 
 
+def count_covered_layers(stages: list[list]) -> int | None:
+    """Returns None unless the stages cover each unit of each layer once, in order, from layer 0."""
+    next_layer, next_unit, group_layer_count = 0, 0, 0
+    for _, first_layer, layer_count, _, share_start, share_end in stages:
+        if share_start == 0:
+            group_layer_count = layer_count
+        if (first_layer, layer_count, share_start) != (next_layer, group_layer_count, next_unit):
+            return None
+        if not share_start < share_end <= SHARE_UNIT_COUNT:
+            return None
+        next_unit = share_end % SHARE_UNIT_COUNT
+        if next_unit == 0:
+            next_layer += layer_count
+    return next_layer if next_unit == 0 else None
+
+
 def check_plans(events):
     """An epoch stands for one plan, whose chains cover every layer once within the budgets."""
     plans, budgets, layer_counts = {}, Counter(), set()
@@ -56,15 +74,18 @@ def check_plans(events):
     planned_chains = [(f"epoch {epoch}", stages) for epoch, chains in plans.items() for stages in chains]
     models = collect_chain_models(events)
     for name, stages in planned_chains + list(collect_chains(events).items()):
-        next_layer, assigned_bytes = 0, Counter()
-        for node, first_layer, layer_count, byte_count in stages:
+        assigned_bytes = Counter()
+        for node, _, _, byte_count, _, _ in stages:
             assigned_bytes[node] += byte_count
-            if first_layer != next_layer or assigned_bytes[node] > budgets[node]:
-                yield f"{name} skips a layer or exceeds the budget of {node}: {stages}"
-            next_layer += layer_count
-        layer_counts.add(next_layer)
-        if name in models and next_layer != models[name]["layer_count"]:
-            yield f"chain {name} has {next_layer} layers, expected {models[name]['layer_count']}"
+            if assigned_bytes[node] > budgets[node]:
+                yield f"{name} exceeds the budget of {node}: {stages}"
+        layer_count = count_covered_layers(stages)
+        if layer_count is None:
+            yield f"the shares of {name} do not partition its layers: {stages}"
+            continue
+        layer_counts.add(layer_count)
+        if name in models and layer_count != models[name]["layer_count"]:
+            yield f"chain {name} has {layer_count} layers, expected {models[name]['layer_count']}"
     if len(layer_counts) != 1 and not models:
         yield f"the chains have {layer_counts} layers"
     for fault in events["fault"]:

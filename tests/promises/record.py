@@ -129,10 +129,11 @@ class Recorder:
 
 
 def list_stages(chain):
-    """Each stage is its node, first layer, layer count and assigned bytes."""
+    """Each stage is its node, first layer, layer count, assigned bytes, and the start and end of its share."""
     sizes = ("weight_bytes", "cache_bytes", "scratch_bytes")
     return [
         [stage["node"], stage["first_layer"], stage["layer_count"], sum(stage[name] for name in sizes)]
+        + [stage["share"]["start"], stage["share"]["end"]]
         for stage in chain["stages"]
     ]
 

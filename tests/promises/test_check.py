@@ -59,9 +59,38 @@ def test_plan_that_gains_a_chain_after_its_commit_is_reported():
 @pytest.mark.parametrize(("layer_count", "is_reported"), [(20, False), (12, True)])
 def test_chain_needs_the_layers_of_its_own_model(layer_count, is_reported):
     models = [{"context": 100, "layer_count": 12}, {"context": 200, "layer_count": 20}]
-    chains = {"1-a": [["a", 0, 12, 1]], "2-a": [["a", 0, layer_count, 1]]}
+    chains = {"1-a": [["a", 0, 12, 1, 0, 40320]], "2-a": [["a", 0, layer_count, 1, 0, 40320]]}
     status = {"budgets": {"a": 1}, "plans": [], "chains": chains, "contexts": {"1-a": 100, "2-a": 200}}
     assert any(check_plans(create_events(status=[status], model=models))) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("ranges", "is_reported"),
+    [
+        pytest.param([(0, 4, 0, 40320), (4, 2, 0, 40320)], False, id="no groups"),
+        pytest.param([(0, 4, 0, 100), (0, 4, 100, 40320), (4, 2, 0, 40320)], False, id="group and stage"),
+        pytest.param([(0, 4, 0, 40320), (5, 2, 0, 40320)], True, id="skipped layer"),
+        pytest.param([(0, 4, 0, 40320), (0, 4, 0, 40320)], True, id="repeated layers"),
+        pytest.param([(0, 4, 0, 100), (0, 4, 101, 40320)], True, id="skipped unit"),
+        pytest.param([(0, 4, 0, 100), (0, 4, 99, 40320)], True, id="repeated unit"),
+        pytest.param([(0, 4, 0, 100), (0, 5, 100, 40320)], True, id="different layer counts"),
+        pytest.param([(0, 4, 0, 100), (4, 2, 0, 40320)], True, id="incomplete first group"),
+        pytest.param([(0, 4, 0, 40320), (4, 2, 0, 100)], True, id="incomplete last group"),
+        pytest.param([(0, 4, 0, 0), (4, 2, 0, 40320)], True, id="empty share"),
+        pytest.param([(0, 4, 0, 80640)], True, id="share beyond the last unit"),
+    ],
+)
+def test_shares_partition_every_layer(ranges: list[tuple[int, int, int, int]], is_reported: bool) -> None:
+    stages = [["a", first_layer, layer_count, 1, start, end] for first_layer, layer_count, start, end in ranges]
+    status = {"budgets": {"a": len(stages)}, "plans": [], "chains": {"1-a": stages}}
+    assert any(check_plans(create_events(status=[status]))) == is_reported
+
+
+@pytest.mark.parametrize(("budget_bytes", "is_reported"), [(5, False), (4, True)])
+def test_member_of_a_group_needs_the_budget_for_its_share(budget_bytes: int, is_reported: bool) -> None:
+    stages = [["a", 0, 4, 1, 0, 100], ["b", 0, 4, 5, 100, 40320]]
+    status = {"budgets": {"a": 1, "b": budget_bytes}, "plans": [], "chains": {"1-a": stages}}
+    assert any(check_plans(create_events(status=[status]))) == is_reported
 
 
 @pytest.mark.parametrize(

@@ -93,6 +93,9 @@ pub struct StageStatus {
     pub node: String,
     pub first_layer: u32,
     pub layer_count: u32,
+    /// The default is the whole layer, for releases without groups.
+    #[serde(default)]
+    pub share: layerpool_types::Share,
     pub weight_bytes: u64,
     pub cache_bytes: u64,
     pub scratch_bytes: u64,
@@ -147,13 +150,24 @@ impl ClusterStatus {
     }
 }
 
+impl StageStatus {
+    pub fn get_layers(&self) -> std::ops::Range<u32> {
+        self.first_layer..self.first_layer + self.layer_count
+    }
+}
+
 impl ChainStatus {
     pub fn sum_assigned_bytes(&self, node_name: &str) -> u64 {
         let stages = self.stages.iter().filter(|stage| stage.node == node_name);
         stages.map(|stage| stage.weight_bytes + stage.cache_bytes + stage.scratch_bytes).sum()
     }
 
-    /// The layers that are on another node than in `earlier`.
+    /// Consecutive stages with equal layers. A stage that has its layers alone is a group of one.
+    pub fn list_groups(&self) -> impl Iterator<Item = &[StageStatus]> {
+        self.stages.chunk_by(|stage, next| stage.get_layers() == next.get_layers())
+    }
+
+    /// The layers whose nodes or shares differ from those in `earlier`.
     pub fn count_moved_layers(&self, earlier: &Self) -> usize {
         self.list_layer_nodes()
             .zip(earlier.list_layer_nodes())
@@ -161,14 +175,18 @@ impl ChainStatus {
             .count()
     }
 
-    fn list_layer_nodes(&self) -> impl Iterator<Item = &str> {
-        self.stages.iter().flat_map(|stage| std::iter::repeat_n(stage.node.as_str(), stage.layer_count as usize))
+    fn list_layer_nodes(&self) -> impl Iterator<Item = Vec<(&str, layerpool_types::Share)>> {
+        self.list_groups().flat_map(|group| {
+            let members = Vec::from_iter(group.iter().map(|stage| (stage.node.as_str(), stage.share)));
+            std::iter::repeat_n(members, group[0].layer_count as usize)
+        })
     }
 
     /// For example `epoch 3, 6 slots: desktop-0[0..40] desktop-1[40..96]`.
     pub fn describe_placement(&self) -> String {
         let describe_stage = |stage: &StageStatus| {
-            format!("{}[{}..{}]", stage.node, stage.first_layer, stage.first_layer + stage.layer_count)
+            let units = format!("(share {}..{})", stage.share.start, stage.share.end);
+            format!("{}[{:?}]{}", stage.node, stage.get_layers(), if stage.share.is_whole() { "" } else { &units })
         };
         let stages: Vec<_> = self.stages.iter().map(describe_stage).collect();
         format!("epoch {}, {} slots: {}", self.epoch, self.slot_count, stages.join(" "))

@@ -3,6 +3,7 @@
 use super::history::{History, OutageKind, format_time, get_host_name};
 use crate::load::{ChainUse, Outcome, RequestRecord};
 use crate::status::{ChainStatus, StageStatus};
+use layerpool_types::Share;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -64,8 +65,8 @@ pub struct Violation {
     pub detail: String,
 }
 
-/// A chain apart from its state and its display names: (slots, (host, first layer, layer count) of each stage).
-type Placement<'a> = (u32, Vec<(&'a str, u32, u32)>);
+/// A chain apart from its state and its display names: (slots, (host, first layer, layer count, share) of each stage).
+type Placement<'a> = (u32, Vec<(&'a str, u32, u32, Share)>);
 
 struct Checker<'a> {
     history: &'a History,
@@ -111,8 +112,22 @@ pub fn check_history(history: &History) -> Vec<Violation> {
 }
 
 fn get_placement(chain: &ChainStatus) -> Placement<'_> {
-    let stages = chain.stages.iter().map(|stage| (get_host_name(&stage.node), stage.first_layer, stage.layer_count));
+    let stages = chain
+        .stages
+        .iter()
+        .map(|stage| (get_host_name(&stage.node), stage.first_layer, stage.layer_count, stage.share));
     (chain.slot_count, stages.collect())
+}
+
+/// `None` unless the groups are consecutive from layer 0 and the shares of each cover every unit once.
+/// It does not call `Share::is_partition`, so that a defect in the product's own check is reported.
+fn count_covered_layers(chain: &ChainStatus) -> Option<u32> {
+    let append_share =
+        |end, &StageStatus { share, .. }: &StageStatus| (share.start == end && share.end > end).then_some(share.end);
+    chain.list_groups().try_fold(0, |end, group| {
+        let is_partition = group.iter().try_fold(0, append_share) == Some(Share::UNIT_COUNT);
+        (is_partition && group[0].first_layer == end).then_some(end + group[0].layer_count)
+    })
 }
 
 fn describe_request(record: &RequestRecord) -> String {
@@ -172,23 +187,22 @@ impl Checker<'_> {
                 Some(model) => (model.layer_count, model.min_weight_bytes),
                 None => (model.layer_count, model.weight_bytes),
             };
-            let extend_range = |end, stage: &StageStatus| (stage.first_layer == end).then_some(end + stage.layer_count);
-            self.check_promise(
-                chain.stages.iter().try_fold(0, extend_range) == Some(layer_count),
-                Promise::CompleteChain,
-                || format!("{} does not cover each of {layer_count} layers once", chain.describe_placement()),
-            );
+            self.check_promise(count_covered_layers(chain) == Some(layer_count), Promise::CompleteChain, || {
+                format!("{} does not cover each of {layer_count} layers once", chain.describe_placement())
+            });
             let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes).sum();
             self.check_promise(weight_bytes >= min_weight_bytes, Promise::MemoryBudget, || {
                 format!("{} counts {weight_bytes} of {min_weight_bytes} bytes of weights", chain.describe_placement())
             });
-            for stage in &chain.stages {
-                let layers = stage.first_layer..stage.first_layer + stage.layer_count;
+            for group in chain.list_groups() {
+                let layers = group[0].get_layers();
+                let cache_bytes: u64 = group.iter().map(|stage| stage.cache_bytes).sum();
                 let needed_bytes: u64 = layers.map(|layer| count_cache_bytes(&self.history.preset, chain, layer)).sum();
-                self.check_promise(stage.cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
+                self.check_promise(cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
                     format!(
-                        "epoch {} counts {} of {needed_bytes} bytes of cache on {}",
-                        chain.epoch, stage.cache_bytes, stage.node
+                        "epoch {} counts {cache_bytes} of {needed_bytes} bytes of cache on {:?}",
+                        chain.epoch,
+                        Vec::from_iter(group.iter().map(|stage| &stage.node))
                     )
                 });
             }
@@ -196,14 +210,14 @@ impl Checker<'_> {
         }
     }
 
-    /// Chains on one host share the weights of the layers that they have in common.
+    /// Chains on one host share the weights of the layers of which they have equal shares.
     fn check_budgets(&mut self, chains: &[&ChainStatus], budgets: &BTreeMap<String, u64>) {
         let mut assigned_bytes: BTreeMap<&str, u64> = BTreeMap::new();
         let mut counted_layers = BTreeSet::new();
         for stage in chains.iter().flat_map(|chain| &chain.stages) {
             let host = get_host_name(&stage.node);
-            let layers = stage.first_layer..stage.first_layer + stage.layer_count;
-            let new_layer_count = layers.filter(|&layer| counted_layers.insert((host, layer))).count() as u64;
+            let new_layer_count =
+                stage.get_layers().filter(|&layer| counted_layers.insert((host, layer, stage.share))).count() as u64;
             let weight_bytes = stage.weight_bytes * new_layer_count / u64::from(stage.layer_count.max(1));
             *assigned_bytes.entry(host).or_default() += weight_bytes + stage.cache_bytes + stage.scratch_bytes;
         }
@@ -341,6 +355,7 @@ mod tests {
             node: node.to_owned(),
             first_layer,
             layer_count: 1,
+            share: Share::WHOLE,
             weight_bytes: 1000,
             cache_bytes: 2560,
             scratch_bytes: 40,
@@ -428,6 +443,33 @@ mod tests {
     }
 
     #[test]
+    fn shares_of_a_group_partition_its_layers_and_count_its_cache() {
+        const END: u16 = Share::UNIT_COUNT;
+        // Each member has a layer count, a share and cache bytes. The two layers need 5120 bytes of cache.
+        for (members, expected) in [
+            ([(2, 0..100, 2560), (2, 100..END, 2560)], None),
+            ([(2, 0..100, 2560), (2, 100..END, 2559)], Some(Promise::MemoryBudget)),
+            ([(2, 0..100, 2560), (2, 101..END, 2560)], Some(Promise::CompleteChain)),
+            ([(2, 0..100, 2560), (2, 99..END, 2560)], Some(Promise::CompleteChain)),
+            ([(2, 0..100, 2560), (2, 100..END - 1, 2560)], Some(Promise::CompleteChain)),
+            ([(2, 0..0, 2560), (2, 0..END, 2560)], Some(Promise::CompleteChain)),
+            ([(2, 0..END, 2560), (2, 0..END, 2560)], Some(Promise::CompleteChain)),
+            ([(1, 0..100, 2560), (2, 100..END, 5120)], Some(Promise::CompleteChain)),
+        ] {
+            let mut history = build_valid_history();
+            history.checkpoints.clear();
+            history.budgets.values_mut().for_each(|budget_bytes| *budget_bytes *= 2);
+            let stages = history.observations[0].status.chains[0].stages.iter_mut();
+            for (stage, (layer_count, Range { start, end }, cache_bytes)) in stages.zip(members.clone()) {
+                (stage.first_layer, stage.layer_count, stage.cache_bytes) = (0, layer_count, cache_bytes);
+                stage.share = Share { start, end };
+            }
+            let promises = Vec::from_iter(check_history(&history).iter().map(|violation| violation.promise));
+            assert_eq!(promises, Vec::from_iter(expected), "{members:?}");
+        }
+    }
+
+    #[test]
     fn only_a_listed_standby_that_drains_may_exceed_the_sessions_of_its_epoch() {
         for (id, states, is_valid) in [
             ("1-b", &["draining"][..], true),
@@ -482,6 +524,9 @@ mod tests {
         check_defect(Promise::MemoryBudget, |history| history.peak_memory_bytes.extend([("a".to_owned(), 1 << 30)]));
         check_defect(Promise::CompleteChain, |history| {
             history.observations[0].status.chains[0].stages[1].first_layer = 2
+        });
+        check_defect(Promise::CompleteChain, |history| {
+            history.observations[0].status.chains[0].stages[0].share.end = 1
         });
         check_defect(Promise::CompleteChain, |history| {
             select_model(history, None, 10, 0.0..0.5);
