@@ -31,6 +31,7 @@ Format 5 has named fields, so the migration decodes a record twice: once into th
 | Transitions spread over seven functions that changed the state | `reconcile_chain` decides, and `apply_transition` asserts and applies |
 
 A standby that `standby.rs` activates is checked against the budgets in gossip, without the round of budget checks that a planned chain has. A node that has just lowered its budget refuses it.
+A superseded chain that a node has refused now waits 10 s for a standby even if its plan lists none, where it waited 2 s.
 
 **The goal of 5,000 lines was missed.** The coordinator had 6,113 lines and 73 timers, and has about 5,900 and 72. Six files with about 1,000 lines were deleted, but their replacements, standbys for added models and the avoidance of preemption took most of that back.
 The wrong guess was that the three lifecycles made up the size. Most of it is the default model's rules, each of which a scenario requires. These mechanisms are the next candidates, and each costs a documented promise:

@@ -155,10 +155,10 @@ impl Placement {
         assert!(active_epoch <= epoch, "plan {active_epoch} is active, and the newest is {epoch}");
         let status_ids = self.statuses.iter_rows().map(|(id, _)| id);
         assert!(self.chains.iter_rows().map(|(id, _)| id).eq(status_ids), "chains and statuses have different ids");
-        let listed_ids = Vec::from_iter(self.iter_open_standby_sets().map(|set| set.chain_id));
+        let listed_ids = Vec::from_iter(self.iter_standby_sets().map(|set| set.chain_id));
         for (id, _, status) in self.list_chains() {
             assert!((id.epoch..=epoch).contains(&status.epoch), "the chain {id} has the plan {}", status.epoch);
-            assert!(listed_ids.binary_search(&id).is_ok(), "the next plan would not list the chain {id}");
+            assert!(listed_ids.binary_search(&id).is_ok(), "the chain {id} has no standby set");
         }
     }
 }

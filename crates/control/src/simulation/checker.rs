@@ -8,7 +8,9 @@ use crate::{
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
-use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, ContentHash, ModelProfile, NodeId};
+use layerpool_types::{
+    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DeploymentId, ModelProfile, NodeId, Stage,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -84,11 +86,17 @@ impl Checker {
             && state.version > self.newest.version
             && !self.expects_fork;
         self.selections.check_state(state, is_descendant.then_some(&*self.newest))?;
-        state.placements.values().try_for_each(|placement| self.check_placement(state, placement))
+        state.placements.iter().try_for_each(|(id, placement)| self.check_placement(state, *id, placement))
     }
 
-    fn check_placement(&mut self, state: &State, placement: &Placement) -> Result<(), String> {
-        for (epoch, plan) in placement.plans.iter_rows().rev().take(2) {
+    fn check_placement(
+        &mut self,
+        state: &State,
+        deployment_id: DeploymentId,
+        placement: &Placement,
+    ) -> Result<(), String> {
+        let plan_count = if deployment_id == DeploymentId::Default { 2 } else { usize::MAX };
+        for (epoch, plan) in placement.plans.iter_rows().rev().take(plan_count) {
             let hash = ContentHash::hash_value(plan);
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
@@ -115,11 +123,13 @@ impl Checker {
                 check_layers(chain)?;
                 chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
             }
-            if status.get_phase() == ChainPhase::Active {
-                active_models.insert(chain.model);
-                if !chain.stages.iter().all(|stage| self.loaded_stages.contains(&(id, stage.node))) {
-                    return Err(format!("a chain of epoch {} is active before its stages have loaded", id.epoch));
-                }
+            let is_active = status.get_phase() == ChainPhase::Active;
+            active_models.extend(is_active.then_some(chain.model));
+            // The standby of a draining chain loads during an outage.
+            if (is_active || !status.is_pending() && status.outage_start_ms.is_none())
+                && !chain.stages.iter().all(|stage| self.loaded_stages.contains(&(id, stage.node)))
+            {
+                return Err(format!("a chain of epoch {} is active before its stages have loaded", id.epoch));
             }
         }
         if active_models.len() > 1 { Err("chains of two models are active".into()) } else { Ok(()) }
@@ -141,15 +151,23 @@ fn check_layers(chain: &Chain) -> Result<(), String> {
 
 /// Counts weights and cache from each chain's model, without the planner's accounting.
 fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
-    let mut assigned_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
-    for (_, chain, _) in state.iter_all_chains().filter(|(_, _, status)| status.is_target()) {
-        for stage in chain.stages.iter().filter(|stage| stage.node == node) {
-            let profile = get_profile(chain);
+    let count_chain_bytes = |chain: &Chain| {
+        let profile = get_profile(chain);
+        let count_stage_bytes = |stage: &Stage| {
             let keys = stage.list_shards(profile.layers.len() as u32);
-            assigned_bytes += keys.map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
-            assigned_bytes += u64::from(stage.layer_count * chain.slot_count * chain.context_tokens)
-                * profile.layers[0].kv_bytes_per_token;
-        }
+            keys.map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>()
+                + u64::from(stage.layer_count * chain.slot_count * chain.context_tokens)
+                    * profile.layers[0].kv_bytes_per_token
+        };
+        chain.stages.iter().filter(|stage| stage.node == node).map(count_stage_bytes).sum::<u64>()
+    };
+    let mut assigned_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
+    for (id, placement) in &state.placements {
+        let target_bytes: u64 = placement.list_target_chains().map(|(_, chain, _)| count_chain_bytes(chain)).sum();
+        // A superseded chain of an added model keeps its memory from the other models for as long as it serves.
+        let serving =
+            placement.list_chains().filter(|(_, _, status)| *id != DeploymentId::Default && status.is_serving());
+        assigned_bytes += target_bytes.max(serving.map(|(_, chain, _)| count_chain_bytes(chain)).sum());
     }
     match state.nodes.get_row(&node).map_or(0, |record| record.budget_bytes) {
         budget_bytes if assigned_bytes <= budget_bytes => Ok(()),
