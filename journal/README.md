@@ -96,6 +96,7 @@ the day; `docs/` has the current ones.
 
 - [Consensus: a small Raft of our own, with no log](consensus.md)
 - [Plan lifecycle: acting on failures quickly without replanning needlessly](plan-lifecycle.md)
+- [One lifecycle for every model](one-lifecycle.md)
 - [Consensus under lasting faults, and under mutation](consensus-mutations.md)
 - [Waiting for a stage or replacing it](wait-or-replace.md)
 - [Paths that pass pings and nothing else](failed-paths.md)
