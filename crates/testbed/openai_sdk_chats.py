@@ -15,6 +15,8 @@ from openai.types.chat import ChatCompletionMessageParam
 CHAT_COUNT = 6
 TURN_COUNT = 3
 MAX_TOKENS = 48
+# A stream that waits this long for its first token has heartbeats, which have no fingerprint until then.
+FIRST_HEARTBEAT_SECONDS = 100
 
 
 @dataclass
@@ -31,6 +33,7 @@ def check_condition(condition: bool, message: str) -> None:
 
 
 async def stream_turn(client: AsyncOpenAI, model: str, messages: list[ChatCompletionMessageParam], seed: int) -> Turn:
+    heartbeat_time = time.monotonic() + FIRST_HEARTBEAT_SECONDS
     stream = await client.chat.completions.create(
         model=model,
         messages=messages,
@@ -43,7 +46,11 @@ async def stream_turn(client: AsyncOpenAI, model: str, messages: list[ChatComple
     timed_chunks = [(time.monotonic(), chunk) async for chunk in stream]
     choices = [(arrival, choice) for arrival, chunk in timed_chunks for choice in chunk.choices]
     pieces = [(arrival, choice.delta.content) for arrival, choice in choices if choice.delta.content]
-    fingerprints = {chunk.system_fingerprint for arrival, chunk in timed_chunks if arrival >= pieces[0][0]}
+    fingerprints = {
+        chunk.system_fingerprint
+        for arrival, chunk in timed_chunks
+        if chunk.system_fingerprint or not heartbeat_time <= arrival < pieces[0][0]
+    }
     finish_reason = choices[-1][1].finish_reason
     usage = timed_chunks[-1][1].usage
     check_condition(len(fingerprints) == 1, f"one stream has the fingerprints {fingerprints}")

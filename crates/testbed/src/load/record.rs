@@ -8,11 +8,15 @@ use http_body_util::BodyExt;
 use hyper::{Method, StatusCode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+/// A node sends its first heartbeat 100 s after the request. The margin allows for a step of the clock.
+const MIN_HEARTBEAT_AGE_SECONDS: f64 = 95.0;
 
 /// What a request is in its conversation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +108,7 @@ pub fn get_unix_time() -> f64 {
 #[derive(Clone, Debug)]
 pub struct ChatClient {
     pub endpoint: Endpoint,
-    /// The longest wait for the next event. Comments do not count as events.
+    /// The longest wait for the next event. Comments and heartbeats do not count, since a hung stream has them too.
     pub event_timeout: Duration,
     pub cancellation: CancellationToken,
 }
@@ -174,8 +178,9 @@ impl ChatClient {
         });
         let mut events = body.eventsource();
         let mut outcome = Outcome::Truncated;
+        let mut deadline = Instant::now() + self.event_timeout;
         loop {
-            let data = match tokio::time::timeout(self.event_timeout, events.next()).await {
+            let data = match tokio::time::timeout_at(deadline, events.next()).await {
                 Ok(Some(Ok(event))) => event.data,
                 Ok(None) => return outcome,
                 Ok(Some(Err(EventStreamError::Transport(error)))) => return Outcome::TransportError(error.to_string()),
@@ -188,13 +193,35 @@ impl ChatClient {
                 }
             }
             let chunk_count = record.chunk_times.len();
-            if let Err(error) = record.apply_event(&data, &mut outcome) {
-                return Outcome::Malformed(format!("{error}: {data}"));
+            match record.apply_event(&data, &mut outcome) {
+                Ok(EventKind::Heartbeat) => {}
+                Ok(EventKind::Progress) => deadline = Instant::now() + self.event_timeout,
+                Err(error) => return Outcome::Malformed(format!("{error}: {data}")),
             }
             if record.chunk_times.len() > chunk_count {
                 on_text(record);
             }
         }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum EventKind {
+    Heartbeat,
+    Progress,
+}
+
+/// A heartbeat has an empty delta, or begins a stream that belongs to no plan yet.
+fn classify_chunk(chunk: &Value) -> EventKind {
+    let choice = &chunk["choices"][0];
+    let is_early_start =
+        chunk["system_fingerprint"].is_null() && choice["delta"] == json!({"role": "assistant", "content": ""});
+    let has_result =
+        [&choice["logprobs"], &choice["finish_reason"], &chunk["usage"]].iter().any(|value| !value.is_null());
+    if !has_result && (is_early_start || choice["delta"] == json!({})) {
+        EventKind::Heartbeat
+    } else {
+        EventKind::Progress
     }
 }
 
@@ -262,25 +289,26 @@ impl RequestRecord {
     }
 
     /// Adds the data of one server-sent event. `outcome` is what the stream would be if the body ended now.
-    fn apply_event(&mut self, data: &str, outcome: &mut Outcome) -> Result<()> {
+    fn apply_event(&mut self, data: &str, outcome: &mut Outcome) -> Result<EventKind> {
         if data == "[DONE]" {
             if *outcome == Outcome::Truncated && self.finish_reason.is_some() {
                 *outcome = Outcome::Completed;
             }
-            return Ok(());
+            return Ok(EventKind::Progress);
         }
         ensure!(*outcome == Outcome::Truncated, "an event follows the end of the stream");
         let chunk: Value = serde_json::from_str(data)?;
         if let Some(message) = chunk["error"]["message"].as_str() {
             *outcome = Outcome::ErrorEvent(message.to_owned());
-            return Ok(());
+            return Ok(EventKind::Progress);
         }
         let choice = &chunk["choices"][0];
-        // A stream that waits long for its first token has empty chunks before it belongs to a plan.
-        let has_text = choice["delta"]["content"].as_str().is_some_and(|content| !content.is_empty());
-        let is_empty = !has_text
-            && [&choice["logprobs"], &choice["finish_reason"], &chunk["usage"]].iter().all(|value| value.is_null());
-        if !(is_empty && self.fingerprints.is_empty() && chunk["system_fingerprint"].is_null()) {
+        let kind = classify_chunk(&chunk);
+        // A stream that waits long for its first token has heartbeats before it belongs to a plan.
+        let may_lack_plan = kind == EventKind::Heartbeat
+            && self.fingerprints.is_empty()
+            && get_unix_time() - self.start_time >= MIN_HEARTBEAT_AGE_SECONDS;
+        if !(may_lack_plan && chunk["system_fingerprint"].is_null()) {
             self.fingerprints.insert(chunk["system_fingerprint"].as_str().unwrap_or_default().to_owned());
         }
         if let Some(content) = choice["delta"]["content"].as_str().filter(|content| !content.is_empty()) {
@@ -300,6 +328,49 @@ impl RequestRecord {
                 cached_tokens: read_count("/prompt_tokens_details/cached_tokens"),
             });
         }
+        Ok(kind)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    fn build_chunk(fingerprint: Option<&str>, delta: Value) -> String {
+        json!({"system_fingerprint": fingerprint, "choices": [{"delta": delta}]}).to_string()
+    }
+
+    #[tokio::test]
+    async fn stream_with_only_heartbeats_times_out() -> Result<()> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let endpoint =
+            Endpoint { name: "mock".into(), address: listener.local_addr()?, namespace: None, api_key: None };
+        tokio::spawn(async move {
+            let (mut stream, _) = listener.accept().await?;
+            stream.read_u8().await?;
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+            let event = format!("data: {}\n\n", build_chunk(Some("epoch-1"), json!({})));
+            for _ in 0..500 {
+                stream.write_all(event.as_bytes()).await?;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            anyhow::Ok(())
+        });
+        let record = ChatClient::new(&endpoint, Duration::from_secs(1)).record_request(json!({})).await;
+        assert_eq!(record.outcome, Outcome::TimedOut);
         Ok(())
+    }
+
+    #[test]
+    fn first_chunk_may_lack_a_fingerprint_only_after_a_long_wait() {
+        for (age_seconds, expected_epoch) in [(0.0, None), (100.0, Some(1))] {
+            let mut record = RequestRecord { start_time: get_unix_time() - age_seconds, ..Default::default() };
+            let start_chunk = build_chunk(None, json!({"role": "assistant", "content": ""}));
+            for chunk in [start_chunk, build_chunk(Some("epoch-1"), json!({"content": "a"}))] {
+                record.apply_event(&chunk, &mut Outcome::Truncated).unwrap();
+            }
+            assert_eq!(record.get_epoch(), expected_epoch, "after {age_seconds} s");
+        }
     }
 }
