@@ -338,14 +338,17 @@ async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy
 }
 
 #[tokio::test]
-async fn pages_count_as_copied_if_the_successor_disconnects_directly_after_its_copy() {
+async fn pages_count_as_copied_if_the_successor_disconnects_after_its_acknowledgement() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
     disks[0].write_page(&derive_key(0), 0..4, 0);
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
-    wait_until(|| disks[1].has_page(0)).await;
+    let successors = [transports[1].get_node_id()].into();
+    assert!(services[0].wait_until_copied(&successors).await && disks[1].has_page(0));
     services[1].set_sources(FORMAT, PageSources::new());
-    assert!(services[0].wait_until_copied(&[].into()).await);
+    // The source notices the disconnection within this time.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(services[0].wait_until_copied(&successors).await);
 }
 
 #[tokio::test]
