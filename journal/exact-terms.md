@@ -53,16 +53,17 @@ The terms of `studio`'s experts have 128 columns. With 64, groups of 8 would div
 
 ## Speed
 
-Resident processes ran `synthetic:studio,layers=1` alternately on four threads of a shared Zen 5 VM. Each cell is the median time over that of caa3220e, in 7 to 290 pairs. Repeated runs differed by up to 0.01 for decode and 0.04 for prompts.
+Resident processes ran `synthetic:studio,layers=1` alternately on four threads of a shared Zen 5 VM. Each cell is the median time over that of caa3220e, in 7 to 290 pairs. Repeated runs differed by up to 0.02 for decode and 0.04 for prompts.
 
 | | AVX2: 1 row | 6 | 90 | 512 | AVX-512: 1 row | 6 | 90 | 512 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | First version | 1.01 | 1.03 | 1.07 | 1.07 | 1.01 | 1.01 | 1.04 | 1.07 |
-| **Released** | 1.00 | 1.02 | 1.07 | 1.05 | 1.01 | 1.01 | 1.05 | 1.06 |
+| With the changes below, but panels of 4 MiB | 1.00 | 1.02 | 1.07 | 1.05 | 1.01 | 1.01 | 1.05 | 1.06 |
+| **Released,** in another run that had 128 rows instead of 90 | | 1.04 | 1.02 | 0.99 | | 1.01 | 1.02 | 1.04 |
 | A quarter share, with packing and unpacking: first version | 0.27 | 0.28 | 0.32 | 0.33 | 0.28 | 0.28 | 0.34 | 0.37 |
-| **Released** | 0.28 | 0.29 | 0.31 | 0.31 | 0.26 | 0.27 | 0.29 | 0.33 |
+| The same with the changes below, but panels of 4 MiB | 0.28 | 0.29 | 0.31 | 0.31 | 0.26 | 0.27 | 0.29 | 0.33 |
 
-**A single machine reads prompts about 5% more slowly than before, which misses the aim of no loss.** With parts switched off, at 90 rows, the rounding cost 2 to 4%, the locks up to 2%, and the panels 1 to 2%.
+**A single machine is about 2% slower than before, which misses the aim of no loss.** With parts switched off, at 90 rows and with panels of 4 MiB, the rounding cost 2 to 4%, the locks up to 2%, and the panels 1 to 2%.
 Without all three, the layer took 0.94 to 1.00.
 
 | Change | Gain by itself |
@@ -70,6 +71,7 @@ Without all three, the layer took 0.94 to 1.00.
 | Members keep their sums packed, so that all threads pack and unpack them (measured together with a vector test for large terms) | A quarter share of 512 rows: 8 to 14% less time. The serial packing had taken 18% of it with AVX-512 |
 | Sums are allocated after attention has released its buffers | None in time. The first version needed more memory for dense models, and a planner scenario with 40 small nodes no longer fitted |
 | Tasks of up to 256 KiB where they take a lock | AVX-512: 3% at 6 rows, 1% at 90. AVX2: none |
+| Panels of 8 MiB instead of 4, so one for each of four threads | 1 to 3% at 128 rows, 2 to 7% at 512. A single panel for all threads lost 1 to 7% instead |
 | `vpbroadcastd` for the input codes, on AVX-512 | None on Zen 5. Kept for Zen 4, whose kernels gained 5 to 7% in an earlier study |
 | AVX2 tiles without 9 register moves and 6 prefetches in about 340 instructions | Within the noise on Zen 5. Kept for Zen 3, which dispatches six instructions in a cycle and was not measured |
 | Tasks of 16 groups and 48 rows for inputs above 4 MiB | 512 rows: 0.99 on AVX-512 and 1.10 on AVX2. Dropped |

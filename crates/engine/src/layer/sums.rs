@@ -27,8 +27,9 @@ const MIN_MAGNITUDE: f32 = 1e-10;
 /// Rows of a multiple of 4 KiB would compete for the same cache sets.
 const PADDING_COLUMNS: usize = 8;
 
-/// The sums of a panel's groups stay in a core's cache while the thread passes over all products.
-const MAX_PANEL_BYTES: usize = 4 << 20;
+/// The sums of a panel stay cached while its thread passes over all products. Each further panel restarts the prefetching
+/// of every product.
+const MAX_PANEL_BYTES: usize = 8 << 20;
 
 /// A task that takes a lock reads up to this many weight bytes, as long as each thread's panel has tasks to steal.
 const LOCKED_TASK_BYTES: usize = 256 << 10;
