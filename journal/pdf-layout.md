@@ -10,7 +10,7 @@ and values still [left their labels](bugs/pdf-values-leave-labels.md). That read
 Both share what decides which glyphs are visible, and the reading of formulas, marks and damage. The new layout:
 
 1. `phrases.rs` joins glyphs that are drawn one after another.
-2. `columns.rs` finds gutters between columns of prose, where the drawing order moves up between two blocks of wrapped sentences.
+2. `columns/` finds gutters between columns of prose, where the drawing order moves up between two blocks of wrapped sentences.
 3. `rows.rs` puts everything on one baseline into one row, whenever it was drawn. Fields, comments and check boxes join the row beside them.
 4. `grid.rs` writes each cell at its position with spaces. A text that needs more room moves everything to its right, in all rows. A vertical rule is `|`, and a horizontal one a blank line.
 
@@ -75,12 +75,33 @@ CPU seconds and peak MB, the least of three runs. The former reader is a release
 
 Both are linear in pages, and up to ten times a page's usual 50 lines. At a hundred times, five times the height that the format allows, ruled rows are quadratic in both.
 
+## Sidebars
+
+The first rule for gutters needed wrapped sentences on both sides, so the sidebar of a CV alternated with its prose, which the former reader had kept apart.
+`columns/sidebars.rs` applies where that rule finds nothing. It separates two blocks that are drawn one after the other, in either order, if all of these hold:
+
+| Condition | What it keeps in rows |
+| --- | --- |
+| One block has three lines directly below each other | Dates and single values beside a paragraph |
+| Its lines would interrupt at least two, and 40%, of the full wrapped lines beside them | Labels that are drawn before all their values |
+| No adjacent row has text on both sides of the gutter | A table's cell with a list, beside a cell of prose |
+
+| Input | Before | After |
+| --- | --- | --- |
+| Sidebars from Chromium that stay contiguous: left, right, two floats, and drawn last | 0 of 5 | 5 of 5 |
+| Misplaced values and broken sentences, held out | 3 and 2 | 3 and 2, with equal token counts |
+| Pages of the 24 manuals and newsletters that change | | 5, all in the manual of `multicol` |
+| Pairs of adjacent words in the former reader's text that those 5 pages lack | 256 | 48 |
+
+The thresholds were chosen once and not tuned, and the conditions were not measured separately. The corpus has no sidebar, so it shows only that tables are unchanged. Sidebars of other producers were not tried.
+
 ## Decision
 
 Positions are kept, and the former layout is deleted. The reader has 3,865 lines: formulas, marks and visibility are most of them.
 
 ## Remainders
 
-- Columns stay side by side, as with `pdftotext`, if one has no wrapped sentence, or if it starts with a note that reaches into the other. That affects 11 pages of the manual of `multicol`.
+- Columns stay side by side, as with `pdftotext`, if one starts with a note that reaches into the other. Eight pages of the manual of `multicol` still lack more than 12 of the former reader's word pairs.
+- A sidebar stays beside its prose if it interrupts few sentences, or if a header or footer within four font sizes has text on both sides of the gutter, as a table's row has. A table of one row without headings can be read as a sidebar and its prose.
 - A displayed formula keeps the positions of its parts, so its limits are on lines of their own.
 - Text of another direction, such as a rotated heading, follows the page.

@@ -482,6 +482,50 @@ def test_long_wrapped_cell_is_no_column_of_prose(node, tmp_path):
     assert [line.split("\t")[1:] for line in lines if line.startswith("Oak")] == [["", "40"], ["7"]]
 
 
+SIDEBAR_LINES = ["Contact", "Anna Meier", "Berlin", "Skills", "Rust", "Python", "SQL", "Languages", "German"]
+PARAGRAPH = "Led a team that moved the billing system of a large retailer to a new platform, and reduced its cost " * 2
+
+
+@pytest.mark.parametrize(
+    ("container_style", "sidebar_style", "prose_style", "is_sidebar_left"),
+    [
+        ("display: flex; gap: 30px", "flex: 0 0 150px", "", True),
+        ("display: flex; gap: 30px", "flex: 0 0 150px; order: 1; line-height: 1.7", "", False),
+        ("", "float: left; font-size: 13px", "margin-left: 180px", True),
+        ("", "float: right; width: 150px", "margin-right: 180px", False),
+        ("", "position: absolute", "margin-left: 180px", True),
+    ],
+    ids=["left", "right", "left float", "right float", "drawn last"],
+)
+def test_sidebar_and_prose_are_read_in_turn(
+    node, tmp_path, container_style, sidebar_style, prose_style, is_sidebar_left
+):
+    title = "Curriculum vitae of a software engineer in Berlin"
+    sidebar = f"<div style='{sidebar_style}'>{'<br>'.join(SIDEBAR_LINES)}</div>"
+    prose = f"<div style='{prose_style}'>{f'<b>Engineer</b><p>{PARAGRAPH}</p>' * 3}</div>"
+    file = print_pdf(tmp_path, f"<h1>{title}</h1><div style='{container_style}'>{sidebar}{prose}</div>")
+    blocks = [" ".join(SIDEBAR_LINES), f"Engineer {PARAGRAPH}" * 3]
+    expected = " ".join([title, *(blocks if is_sidebar_left else reversed(blocks))])
+    assert extract_text(node, file).split()[2:] == expected.split()
+
+
+@pytest.mark.parametrize("heading", ["", "<tr><th>Person<th>Work"], ids=["no heading", "heading"])
+def test_cell_with_a_list_beside_wrapped_prose_is_no_sidebar(node, tmp_path, heading):
+    row = f"<tr valign=top><td width=150>{'<br>'.join(SIDEBAR_LINES[:5])}<td>{PARAGRAPH * 2}"
+    row_count = 1 if heading else 3
+    lines = extract_lines(node, print_pdf(tmp_path, f"<table cellpadding=9>{heading}{row * row_count}</table>"))
+    assert sum(line.startswith("Contact Led a team") for line in lines) == row_count
+
+
+def test_labels_that_are_drawn_before_their_wrapped_values_are_no_sidebar(node):
+    labels = [(72, 700 - 28 * index, label.encode()) for index, label in enumerate(SIDEBAR_LINES)]
+    lines = [b"Led a team that moved the billing system of a", b"large retailer to a new platform"]
+    values = [(200, 700 - 14 * index, line) for index, line in enumerate(lines * len(labels))]
+    assert extract_lines(node, draw_cells(*labels, *values))[::2] == [
+        f"{label} {lines[0].decode()}" for label in SIDEBAR_LINES
+    ]
+
+
 def test_wrapped_cells_that_are_drawn_last_join_their_rows(node):
     cells = [(72, 700, b"Item"), (200, 700, b"Count"), (300, 700, b"Price"), (200, 672, b"1"), (300, 672, b"900")]
     cells += [

@@ -124,7 +124,8 @@ impl Region {
         let find_part = |Point { x, y }| {
             let index = gutters.partition_point(|gutter| gutter.heights.start > y);
             let gutter = gutters.get(index).filter(|gutter| gutter.heights.end > y);
-            3 * index + gutter.map_or(0, |gutter| if (x < gutter.x) == is_right_to_left { 2 } else { 1 })
+            let is_left = gutter.map(|Gutter { extent, .. }| x < extent.start.midpoint(extent.end));
+            3 * index + is_left.map_or(0, |is_left| if is_left == is_right_to_left { 2 } else { 1 })
         };
         for phrase in self.phrases {
             let center = Point::new(phrase.extent.start.midpoint(phrase.extent.end), phrase.baseline);
