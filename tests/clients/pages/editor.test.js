@@ -143,6 +143,36 @@ testPage("an image is converted or refused by its content when it is attached", 
   assert.match(await page.locator(".editor-problem").textContent(), /line\.png.*1000 × 1 pixels/);
 });
 
+testPage("a conversation with an image continues after its vision model is removed", async (page) => {
+  const models = [{ id: "text", refusal: "invalid_request" }, VISION_MODEL];
+  await mockModels(page, models);
+  await page.goto(SCRIPTED_CHAT_URL);
+  const selector = page.getByRole("combobox", { name: "Model" });
+  await selector.selectOption("vision");
+  await attachFiles(page, [await createImageFile(page, "a.png")]);
+  await completeTurn(page, "[[One]]");
+  models.pop();
+  await completeTurn(page, "[[Two]]", "failed");
+  await page.getByText("The model “vision” is not served.").waitFor();
+
+  await selector.selectOption("text");
+  await clickButton(page, "Retry");
+  await page.getByText("This conversation has an image, and text reads only text.").waitFor();
+  delete models[0].refusal;
+  const requests = recordRequests(page);
+  await clickButton(page, "Continue without the images");
+  await waitForState(page, "complete");
+  await completeTurn(page, "[[Three]]");
+  assert.match(requests[0].messages[0].content, /a\.png.*\n\[This image is omitted/);
+  assert.equal(await page.getByText("Sent without images").count(), 2);
+
+  models.push(VISION_MODEL);
+  await page.reload();
+  await selector.selectOption("vision");
+  await completeTurn(page, "[[Four]]");
+  assert.deepEqual(requests.map((request) => JSON.stringify(request).includes("image_url")), [false, false, true]);
+});
+
 testPage("a question with too many images stays visible, and is told to send fewer", async (page) => {
   await mockModels(page, [{ ...VISION_MODEL, refusal: "context_length_exceeded" }]);
   await page.route("**/count_tokens", (route) => route.fulfill({ json: { input_tokens: 2000 } }));

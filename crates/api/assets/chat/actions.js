@@ -74,6 +74,18 @@ export function retryAnswer(conversationId, answer, firstSentIndex = answer.firs
 
 /**
  * @param {string} conversationId
+ * @param {Answer} answer Whose model refused the images.
+ * @returns {Promise<boolean>}
+ */
+export function retryWithoutImages(conversationId, answer) {
+  return updateIdleConversation(conversationId, (conversation) => {
+    const storedAnswer = listAnswers(conversation).find(({ id }) => id === answer.id);
+    if (storedAnswer) activateAnswer(Object.assign(storedAnswer, { imageState: "omitted" }));
+  });
+}
+
+/**
+ * @param {string} conversationId
  * @returns {Promise<boolean>}
  */
 export function stopAnswer(conversationId) {
@@ -111,6 +123,9 @@ function getModelOptions(conversationId) {
 function requestAnswer(conversation, questionId, modelOptions) {
   const answer = addAnswer(conversation, questionId);
   Object.assign(answer.options, modelOptions);
+  const model = findModel(modelOptions.model);
+  const mayOmitImages = listAnswers(conversation).some(({ imageState }) => imageState === "omitted");
+  if (mayOmitImages && model && !model.supports_images) answer.imageState = "omitted";
   activateAnswer(answer);
   return answer;
 }

@@ -1,7 +1,7 @@
 // An answer in the transcript, with its progress or the reason why it is not complete.
 
 import { createButton, createCopyButton, createElement, updateChildren } from "../dom.js";
-import { regenerateAnswer, retryAnswer, startConversation } from "./actions.js";
+import { regenerateAnswer, retryAnswer, retryWithoutImages, startConversation } from "./actions.js";
 import { MarkdownView } from "./markdown.js";
 import { createVersionSwitch } from "./versions.js";
 
@@ -54,6 +54,7 @@ export class AnswerView {
       content && createCopyButton("quiet", "Copy", () => this.#answer.content),
       canRegenerate && createButton("quiet", "Regenerate", () => regenerateAnswer(context.conversationId, this.#answer)),
       answer.modelId && createElement("span", "answer-model", answer.modelId),
+      answer.imageState === "omitted" && createElement("span", "muted", "Sent without images"),
     ]);
   }
 
@@ -76,9 +77,13 @@ export class AnswerView {
    * @returns {HTMLElement[]}
    */
   #createRemedies(conversationId, hasOtherModel) {
-    const { state, remedies } = this.#answer;
+    const { state, remedies, imageState } = this.#answer;
+    const retryButton = createButton("", "Retry", () => retryAnswer(conversationId, this.#answer));
+    if (state === "failed" && imageState === "refused" && !hasOtherModel) {
+      return [createButton("", "Continue without the images", () => retryWithoutImages(conversationId, this.#answer)), retryButton];
+    }
     // `remedies` were computed for the context of the answer's own model.
-    if (state === "stopped" || state === "failed" || hasOtherModel) return [createButton("", "Retry", () => retryAnswer(conversationId, this.#answer))];
+    if (state === "stopped" || state === "failed" || hasOtherModel) return [retryButton];
     if (!remedies) return [];
     const trimButton = createButton("", "Continue without the oldest messages", () => {
       // A shorter prompt gives other text, so a truncated answer is kept as a version.

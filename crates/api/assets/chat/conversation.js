@@ -20,6 +20,8 @@
  * @property {RequestOptions} options Sent with every attempt, so that each produces the same text.
  * @property {string} [modelId] Of the model that wrote the text, as its response named it.
  * @property {number} firstSentIndex Earlier messages of the path are shown, but not sent, because the context was full.
+ * @property {"refused" | "omitted"} [imageState] Of the path's images, if the model reads only text. Only the user's
+ *   choice omits them.
  * @property {number} tokenCount Of the prompt and the answer; zero until the answer ends.
  * @property {string} tabId The only tab that may write an active answer.
  * @property {number} startTime When it last became active, in Unix milliseconds.
@@ -195,6 +197,16 @@ export function buildRequestMessages(path, systemPrompt) {
     const text = texts.filter(Boolean).join("\n\n");
     return { role, content: images.length ? [...images, { type: "text", text }] : text };
   });
+}
+
+/**
+ * @param {Message[]} path
+ * @returns {Message[]} With a note instead of each image.
+ */
+export function omitImages(path) {
+  const text = "[This image is omitted, because this model reads only text.]";
+  const replaceImage = (/** @type {Attachment} */ attachment) => (attachment.imageUrl ? { name: attachment.name, text } : attachment);
+  return path.map((message) => (message.role === "user" ? { ...message, attachments: message.attachments.map(replaceImage) } : message));
 }
 
 /**

@@ -4,7 +4,7 @@
 
 import { ApiError, describeError, sendRequest, waitMilliseconds } from "../api.js";
 import { selectServer } from "../failover.js";
-import { buildRequestMessages, extendsText, findActiveAnswer, generateId, listPath } from "./conversation.js";
+import { buildRequestMessages, extendsText, findActiveAnswer, generateId, listPath, omitImages } from "./conversation.js";
 import { createMissingModelError, fetchModels, findModel, isSameModel } from "./model.js";
 import { explainOverflow } from "./overflow.js";
 import { ProgressTracker } from "./progress.js";
@@ -37,7 +37,8 @@ export class Generation {
   constructor(conversation, answer) {
     this.#conversationId = conversation.id;
     this.#answer = answer;
-    this.#path = listPath(conversation, answer.parentId);
+    const path = listPath(conversation, answer.parentId);
+    this.#path = answer.imageState === "omitted" ? omitImages(path) : path;
     this.#systemPrompt = conversation.systemPrompt;
     this.#runAttempts();
   }
@@ -56,7 +57,7 @@ export class Generation {
         return await this.#storeFields({ state, progress: null, ...explanation });
       } catch (error) {
         if (error instanceof ApiError && !error.body.retryable) {
-          return this.#storeFields({ state: "failed", progress: null, notice: describeRefusal(error) });
+          return this.#storeFields({ state: "failed", progress: null, ...(await this.#explainRefusal(error)) });
         }
         if (error instanceof ApiError && this.#hasReceivedChunk && ++this.#repeatedFailureCount === MAX_REPEATED_FAILURE_COUNT) {
           return this.#storeFields({ state: "failed", progress: null, notice: "The model was interrupted several times." });
@@ -66,6 +67,22 @@ export class Generation {
         this.#retryDelayMilliseconds = Math.min(2 * this.#retryDelayMilliseconds, MAX_RETRY_DELAY_MILLISECONDS);
       }
     }
+  }
+
+  /**
+   * The default model receives a request for a removed model, so a refusal of its images names the wrong model.
+   * @param {ApiError} error Not retryable.
+   * @returns {Promise<Partial<Answer>>}
+   */
+  async #explainRefusal(error) {
+    const { options, firstSentIndex } = this.#answer;
+    const hasImages = buildRequestMessages(this.#path.slice(firstSentIndex)).some(({ content }) => Array.isArray(content));
+    if (!hasImages) return { notice: describeRefusal(error) };
+    const isListCurrent = await fetchModels().then(() => true, () => false);
+    const model = findModel(options.model);
+    if (isListCurrent && options.model && !model) return { notice: describeError(createMissingModelError(options.model)) };
+    if (!isListCurrent || !model || model.supports_images) return { notice: describeRefusal(error), imageState: undefined };
+    return { notice: `This conversation has an image, and ${model.id} reads only text.`, imageState: "refused" };
   }
 
   /** @returns {Promise<"complete" | "truncated" | "refused">} */
