@@ -58,7 +58,7 @@ testPage("a question waits for its file, and is not sent if the file is refused"
   await getComposer(page).fill("Summarize it");
   await getComposer(page).press("Enter");
   releaseRequests();
-  await page.locator("textarea:read-write").waitFor();
+  await page.locator("#draft:read-write").waitFor();
   assert.match(await page.locator(".editor-problem").textContent(), /report\.pdf.*has no text/);
   assert.deepEqual([await getComposer(page).inputValue(), requests], ["Summarize it", []]);
 });
