@@ -53,8 +53,8 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_max_sessions,
-    count_pages, count_window_rows, list_groups,
+    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_active_chunks,
+    count_max_sessions, count_pages, count_session_chunks, count_window_rows, list_groups,
 };
 use progress::PrefillRate;
 use reuse::RecentConversations;
@@ -111,8 +111,7 @@ impl SchedulerConfig {
             chain.get_max_session_count().min(buffered_count).min(states.map_or(u32::MAX, |states| states.state_count));
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
         let group_count = list_groups(&chain.stages).count();
-        // A group of several members computes one chunk while the sums of another travel.
-        let chunk_count: usize = list_groups(&chain.stages).map(|members| members.len().min(2)).sum();
+        let chunk_count = count_active_chunks(&chain.stages);
         let count_prompt_rows = |chunk_count| {
             count_window_rows(profile.max_batch_rows, chunk_count).saturating_sub(max_session_count).max(chunk_rows)
         };
@@ -131,7 +130,7 @@ impl SchedulerConfig {
             window_rows: count_prompt_rows(chunk_count),
             buffer_rows: count_prompt_rows(1),
             group_count,
-            session_chunk_count: chunk_count + chunk_count / 4 + 1,
+            session_chunk_count: count_session_chunks(chunk_count),
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
             has_prediction_layer: chain.has_prediction_layer(),

@@ -1,10 +1,13 @@
 //! The time to the first token of a prompt that has its chain to itself.
 
 use crate::{Pool, Workload, cost::HopCost, pass_time::Batch};
-use layerpool_types::{ChunkCost, Stage, count_window_rows};
+use layerpool_types::{
+    ChunkCost, EXCHANGE_SECONDS_PER_VALUE, PACKED_SUM_FRACTION, ShardKey, Stage, count_active_chunks,
+    count_session_chunks, count_window_rows, list_group_speeds, list_groups,
+};
 use std::collections::VecDeque;
 
-/// Follows each chunk of `prompt_tokens` uncached tokens through the stages and hops. `None` if a node has no measured
+/// Follows each chunk of `prompt_tokens` uncached tokens through the groups and hops. `None` if a node has no measured
 /// speed or a hop is unreachable.
 pub fn predict_first_token_seconds(
     workload: &Workload,
@@ -24,38 +27,55 @@ pub fn predict_first_token_seconds(
     };
     let hops: Vec<HopCost> = (0..stages.len()).map(compute_hop).collect::<Option<_>>()?;
     let max_rows = profile.get_max_prompt_rows(slot_count);
-    let speeds = Vec::from_iter(
-        stages.iter().filter_map(|stage| Some((stage.layer_count, pool.nodes.get(&stage.node)?.speed?))),
-    );
+    let speeds = list_group_speeds(stages, get_speed)?;
     let row_limit = ChunkCost::from_profile(profile).adapt_to_speeds(&speeds).choose_row_limit(
         0..prompt_tokens as usize,
         max_rows,
-        stages.len(),
+        speeds.len(),
         Default::default(),
     );
     let chunk_count = prompt_tokens.div_ceil(row_limit).max(1);
     let chunk = Batch::new(profile, prompt_tokens.div_ceil(chunk_count));
+    let active_count = count_active_chunks(stages);
     let window_chunk_count =
-        (f64::from(count_window_rows(profile.max_batch_rows, stages.len())) / chunk.row_count) as usize;
+        (f64::from(count_window_rows(profile.max_batch_rows, active_count)) / chunk.row_count) as usize;
 
-    // When each stage, and the hop after it, has finished the previous chunk.
-    let mut free_times = vec![(0.0, 0.0); stages.len()];
-    let mut completion_times = VecDeque::from(vec![0.0; window_chunk_count.clamp(1, stages.len() + 1)]);
+    // When each group, and the hop after it, has finished the previous chunk.
+    let mut free_times = vec![(0.0, 0.0); speeds.len()];
+    let mut completion_times =
+        VecDeque::from(vec![0.0; window_chunk_count.clamp(1, count_session_chunks(active_count))]);
     for chunk_index in 0..chunk_count {
         let position = (f64::from(chunk_index) + 0.5) * chunk.row_count;
-        let mut time: f64 = completion_times.pop_front()?;
-        for ((stage, hop), (stage_time, hop_time)) in stages.iter().zip(&hops).zip(&mut free_times) {
-            let speed = get_speed(stage)?;
+        let (mut time, mut later_hops): (f64, _) = (completion_times.pop_front()?, &hops[..]);
+        for ((members, (_, speed)), (group_time, hop_time)) in list_groups(stages).zip(&speeds).zip(&mut free_times) {
+            let (hop, inner_hops) = later_hops.split_off(..members.len())?.split_last()?;
+            let value_count = if inner_hops.is_empty() { 0 } else { 2 * profile.activation_bytes_per_token / 4 };
+            let sum_seconds = chunk.row_count * value_count as f64 * EXCHANGE_SECONDS_PER_VALUE;
             let compute_seconds = |layer: u32| {
                 let shard = &profile.layers[layer as usize];
-                chunk.compute_matrix_seconds(&speed, shard) + chunk.compute_attention_seconds(&speed, shard, position)
+                sum_seconds
+                    + chunk.compute_matrix_seconds(speed, shard)
+                    + chunk.compute_attention_seconds(speed, shard, position)
             };
-            *stage_time = time.max(*stage_time) + stage.get_layers().map(compute_seconds).sum::<f64>();
-            *hop_time = stage_time.max(*hop_time) + chunk.row_count * hop.transfer_seconds;
+            // The chunk passes from member to member.
+            time +=
+                inner_hops.iter().map(|hop| chunk.row_count * hop.transfer_seconds + hop.delay_seconds).sum::<f64>();
+            let busy_seconds: f64 = members[0].get_layers().map(compute_seconds).sum();
+            // Each of a layer's two blocks ends in a reduce-scatter and an all-gather.
+            let phase_count = 4.0 * f64::from(members[0].layer_count);
+            let sent_rows = PACKED_SUM_FRACTION * chunk.row_count * inner_hops.len() as f64 / members.len() as f64;
+            let phase_times = inner_hops.iter().map(|hop| sent_rows * hop.transfer_seconds + hop.delay_seconds);
+            let exchange_seconds = phase_count * phase_times.fold(0.0, f64::max);
+            // One chunk's exchanges overlap only partly with the next one's blocks.
+            time = time.max(*group_time);
+            *group_time = time + busy_seconds.hypot(exchange_seconds);
+            *hop_time =
+                f64::max(*hop_time, time + busy_seconds + exchange_seconds) + chunk.row_count * hop.transfer_seconds;
             time = *hop_time + hop.delay_seconds;
         }
         completion_times.push_back(time);
     }
-    let head_seconds = Batch::new(profile, 1).compute_matrix_seconds(&get_speed(stages.last()?)?, &profile.head);
-    Some(completion_times.back()? + head_seconds)
+    let last_stage = stages.last()?;
+    let head = profile.select_head_share(last_stage.get_shard_share(ShardKey::Head));
+    Some(completion_times.back()? + Batch::new(profile, 1).compute_matrix_seconds(&get_speed(last_stage)?, &head))
 }

@@ -1,13 +1,11 @@
 //! The time that a machine takes for one layer or the head. `journal/chain-simulation.md` compares it with measurements.
 
 use layerpool_fleet::Machine;
-use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
+use layerpool_types::{ComputeSpeed, EXCHANGE_SECONDS_PER_VALUE, ModelProfile, ShardProfile};
 use std::ops::Range;
 
 /// The part of a dense layer's weights that its attention block has.
 const DENSE_ATTENTION_FRACTION: f64 = 0.25;
-/// Assumed for packing, adding and applying the sums of one value, on one thread.
-const EXCHANGE_SECONDS_PER_VALUE: f64 = 2e-9;
 
 /// Reads and arithmetic that overlap.
 #[derive(Clone, Copy, Default)]

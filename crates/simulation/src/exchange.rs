@@ -2,13 +2,11 @@
 
 use bytes::Bytes;
 use layerpool_pipeline::scheduling::{ExchangeEvent, ExchangeRoute, Exchanges, Job, JobQueue, RowSums, WorkKey};
-use layerpool_types::Chain;
+use layerpool_types::{Chain, PACKED_SUM_FRACTION};
 use std::{ops::Range, time::Instant};
 
 /// What a row takes in a simulated payload. A part's header is small beside it.
 const ROW_BYTES: usize = 256;
-/// A packed sum has 12 to 13 bits, and an activation 32.
-const PACKED_FRACTION: f64 = 12.5 / 32.0;
 
 struct BlankSums;
 
@@ -37,7 +35,7 @@ pub struct Payload {
 impl Payload {
     /// Its size on a link, as a number of rows of activations.
     pub fn count_activation_rows(&self) -> f64 {
-        PACKED_FRACTION * (self.bytes.len() / ROW_BYTES) as f64
+        PACKED_SUM_FRACTION * (self.bytes.len() / ROW_BYTES) as f64
     }
 }
 

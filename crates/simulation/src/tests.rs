@@ -147,3 +147,14 @@ fn goodput_survives_an_overload_and_a_crowd_that_waits_is_not_refused() {
     assert!(overload.goodput > 0.8 && overload.abandoned < overload.refused, "{overload:?}");
     assert_eq!(simulate_crowd(&layout, 250, 0, 1).unwrap().refusal_count, 0);
 }
+
+#[test]
+fn planner_predicts_first_tokens_in_groups() {
+    let stages = "fast-0+fast-1+fast-2+fast-3=4,medium-0+medium-1+medium-2+slow-0=4";
+    let (layout, _) = plan_twenty(&format!("--model=synthetic:studio,layers=8 --stages={stages}"));
+    for prompt_tokens in [1000, 8000] {
+        let run = simulate_burst(&layout, 1, (prompt_tokens, 1), 0).unwrap();
+        let ratio = layout.predict_first_token_seconds(prompt_tokens) / run.seconds;
+        assert!((ratio - 1.0).abs() <= 0.25, "{prompt_tokens} tokens, predicted over simulated: {ratio}");
+    }
+}

@@ -9,6 +9,12 @@ use std::ops::Range;
 /// Operations that a typical CPU performs while it reads one byte from memory.
 pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 
+/// The size of a row of a group's packed sums, as a fraction of its activations: 12 to 13 bits for each 32.
+pub const PACKED_SUM_FRACTION: f64 = 12.5 / 32.0;
+
+/// Assumed for packing, adding and applying a group's sum of one value, on one thread.
+pub const EXCHANGE_SECONDS_PER_VALUE: f64 = 2e-9;
+
 const MIN_CHUNK_ROWS: u32 = 4;
 
 /// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.
@@ -20,11 +26,21 @@ const STAGE_IMBALANCE: f32 = 1.5;
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
 
-/// The most prompt and draft rows in flight in a pipeline of `group_count` groups. A stage holds at most those of one group.
+/// The chunks that keep all of `stages` busy. A group of several members computes one while the sums of another travel.
+pub fn count_active_chunks(stages: &[Stage]) -> usize {
+    list_groups(stages).map(|members| members.len().min(2)).sum()
+}
+
+/// The most works of one session in flight, for the result of `count_active_chunks`.
 ///
-/// Chunks take unequal times, so the groups stay busy only if some chunks wait. See `journal/long-prompts.md`.
-pub fn count_window_rows(max_batch_rows: u32, group_count: usize) -> u32 {
-    WINDOW_BATCH_COUNT.max((group_count + group_count / 4 + 2) as u32) * max_batch_rows
+/// Chunks take unequal times, so the stages stay busy only if some chunks wait. See `journal/long-prompts.md`.
+pub fn count_session_chunks(active_count: usize) -> usize {
+    active_count + active_count / 4 + 1
+}
+
+/// The most prompt and draft rows in flight: one more batch than that. A stage holds at most the rows for one active chunk.
+pub fn count_window_rows(max_batch_rows: u32, active_count: usize) -> u32 {
+    WINDOW_BATCH_COUNT.max(count_session_chunks(active_count) as u32 + 1) * max_batch_rows
 }
 
 /// The layer count of each group of `stages`, and the speed of a machine that would take as long for whole layers.
