@@ -67,6 +67,8 @@ the day; `docs/` has the current ones.
 - [Speculative decoding from n-grams](speculation.md)
 - [The width of activations on the wire](activation-width.md)
 - [Admission by the pages in use](admission.md)
+- [Crowds and overload](overload.md)
+- [Long prompts in a long chain](long-prompts.md)
 - [Several works of one session in flight](pipelined-drafts.md)
 - [Draft models](draft-models.md)
 - [Drafts in a chain that is already busy](loaded-chains.md)

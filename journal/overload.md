@@ -1,0 +1,48 @@
+# Crowds and overload
+
+## Problem
+
+A chain ran eight sessions for each slot, however little of the cache they used, and counted a shared page once for each of them. Its queue was bounded by count alone: at three times
+the capacity, clients that gave up got 0 to 1% of it. The two aims conflict. A crowd of 192 should run at once, for large batches, and a flood must not, since every stream would become too slow.
+
+## Design
+
+| Question | Answer | Instead of |
+| --- | --- | --- |
+| How many sessions fit? | Distinct pages, and 96 rows for each group | A constant |
+| When do more than eight for each slot run? | Once the number of requests has not grown for as long as it had grown | Always: a flood then starts, and no started stream can be refused. One more for each completion: a crowd waits for three answers |
+| What is "in time"? | Learned from cancellations. Above 30% of the outcomes, the chain holds 60% of the requests beside which one was cancelled | A fixed delay: an answer takes 2 s on one model and 300 s on another. Refusing at a standing queue: that fails scripts that would wait. Newest first: it refuses nothing at once |
+| Which cancellations count? | Those after eight decode steps, at most one between two arrivals, and none that a stop string can explain | All: an interrupted script, or a batch with stop strings, would cause refusals |
+| Who is refused? | The newcomer, unless another user has two requests more | The newest |
+
+The alternatives were judged on paper.
+
+## Results
+
+Measured on three one-core hosts with `synthetic:moe,layers=18`, one run each. Some answers of each run were compared with the reference, and were equal.
+
+| | caa3220e, from earlier runs | Now |
+| --- | --- | --- |
+| Goodput at three times the capacity, which is measured with 12 requests in flight | 0 to 1% | 120%. In the second half, 197 completed, 265 were refused and none was cancelled |
+| Samples of one prompt of 20,000 tokens that decode at once, of 24 | 9 | 24 |
+
+Measured with 192 chats on two real-size layers and two threads each, one run each: **173 tokens/s against 107** for caa3220e, which also refused 800 requests. The last stage, with the head, could multiply for about
+290 tokens/s at its measured rate, so that is 60% of its limit, and about 40% of both stages' together.
+
+| Simulated goodput, two seeds | Timeout, in latencies at the capacity | Without these changes | With |
+| --- | --- | --- | --- |
+| 3 times the capacity | 3 | 0, 0% | 111, 108% |
+| | 7 | 5, 3% | 124, 120% |
+| | 20 | | 133, 131% |
+| 1.3 times | 3 | 124, 78% | 124, 83% |
+| | 7 | 126, 129% | 125, 128% |
+
+Simulated on three real-size layers, 192 chats with prompts give 44.6 tokens/s instead of 36.4, or 61% of the busiest stage's arithmetic.
+
+## What is left
+
+- The first clients of an overload still time out: 115 of 1,111 in the measured run. Requests that are queued when the limit first appears get their error late.
+- Clients that never cancel are limited only by the queue's capacity. `Retry-After` is always 2 s.
+- A decode batch beside a background layer has at most 32 rows, and reads 87% of the experts again. Joining the prompts' batch would share those reads.
+- A request starts only if its whole prompt fits beside the distinct pages in use, even if most of it is shared.
+- Models with session state or a prediction layer keep their earlier limits, since their plans charge memory for each session.
