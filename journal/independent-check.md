@@ -464,3 +464,30 @@ G15, J12, J13, J55 and H31 are argued to have no fix. These wrong answers and lo
 - Schemas: `100.5` under `maximum: 100`, answers beyond the validator's limits, escapes after `[`, raw tabs in calls, and an `enum` with over 2,048 names.
 - Sources: an incomplete snapshot without the hub, and a mirror without checksums.
 - Commands: two of three voters that leave with the only copies of a revocation, and a `keys create` that loses its quorum beside an imported link.
+
+## Groups and shared prompts at 92aaead9
+
+This check was model-run, by a tester who wrote none of the product's code. It used a release build in network namespaces, with up to six clusters on four cores, so it measures no speed.
+Nodes alternated between `avx512` and `avx2`. "Equal" compares text, log-probabilities, finish reason and token counts with `layerpool reference`; a broken stream must be a prefix.
+**It found no wrong answer and no loss of confirmed data, but [a failed link between members is not repaired](bugs/failed-member-link-not-repaired.md).**
+
+| Promise | Run | Result |
+| --- | --- | --- |
+| The output is the same for any shares | Four placements in turn, with shares down to 1 in 103, for eight presets and SmolLM2; two with a draft model. Two placements of Granite 3.1 1B, and one image on SmolVLM | All 113 answers are equal |
+| The same under load | For `indexed` and `compressed`: a prompt of 3,919 tokens, and 20 sessions on three slots with preemption, cancellation, `cache clear` and a kill. Four choices for `indexed` | Equal; streams broke only on the killed node |
+| Pages are valid under any shares | Follow-ups in those runs, and 26 random placements under load, with kills, freezes and damaged pages; six of them with a node in both groups | All 189 outputs are equal. [An unfinished page can be missed](bugs/regrouping-misses-last-page.md) |
+| One epoch, explicit end, complete chain, durable plan | `record.py` and `check.py` on groups of four and two, with 32 faults: kills, freezes of up to 66 s, `pause`, `cache clear`, damaged, deleted and exchanged slices, damaged pages, and five faults between non-neighbours | All 75 outputs are equal, and the chain served within 4 s of each fault's end. One report was the checker's error (below) |
+| A broken chain is repaired | A cut between two members of a group that the planner manages | **Fails for non-neighbours.** Passes for neighbours, and for kills, `drain`, `memory` and `model set` |
+| Slices are verified, and are no copy | The source and all copies damaged; a restart of only the members; `leave` and `remove` of the only source, with no room for whole shards | Nothing serves until the file is restored; the members serve without a quorum; both commands are refused |
+| Budgets | `dense,layers=4` with budgets 4% above the plan, through a load, prefill and new shares; disks with room for one set of slices | A peak of 98 of 182 MB; changes that exceed a disk are not planned, and status says why |
+| Only a published text crosses scopes | 192 requests of two keys on `sparse` and `recurrent`: suffixes, nested prompts, page boundaries, tools, schemas, removal, `cache clear`, restarts and `model set`. Five requests of one link | All are equal. The other key found only the published text, the template's fixed text, and [leading whitespace](bugs/group-and-prompt-remainders.md) |
+| A confirmed prompt is kept | A kill of all nodes directly after `prompt add`, an old disk, a removal beside a stopped node, a minority's command, five concurrent commands, and 12 unusual inputs | Every node has the last confirmed text; invalid input is refused |
+| Bad placements get a clear error | 22 files | Each serves equal answers, is refused, or is explained by status |
+
+`check.py` reported 1,024 cached tokens for a bound of 1,023 on `windowed`. It computes that bound with ChatML, and this preset has the Harmony template, under which an earlier request of the same scope shares 1,025 tokens. The bound was left unchanged.
+
+Both checkers now require that the shares of each group partition its layers, with their own code. For a group, the testbed compares the members' total cache with the layers' need, so it does not detect one member that counts too little while another counts too much.
+
+**Not run:** any later commit; power losses, full or stalled disks and lossy links; groups of more than five; layers of real size and the `deepseek` preset; `scalar`, `avxvnni` and `neon`; a relay as the sender of slices;
+timing as a channel between scopes; an upgrade; and the ten-minute timeout of a stream whose machines cannot link. The two longest such waits, one of them without groups, were stopped after five minutes.
+`testbed faults` and `inject_faults.py` still form no groups, and the scripts of these runs are not in the repository.

@@ -605,6 +605,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [A failed link between two members of a group is neither named nor repaired](failed-member-link-not-repaired.md)
+- [A follow-up after a change of groups can compute its unfinished page again](regrouping-misses-last-page.md)
+- [Smaller differences between groups or shared prompts and their documents](group-and-prompt-remainders.md)
 - [A loss during the load of a longer context does not bring back the former one](moved-answers-confirm-context.md)
 - [`drain` waits for long answers while a change of model is pending](drain-awaits-answers-during-model-set.md)
 - [Scripted fault cases fail outside CI](scripted-cases-fail.md)
