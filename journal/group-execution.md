@@ -31,6 +31,17 @@ Four one-thread processes on shared cores, one group, `studio,layers=4,experts=1
 
 The head is 2.4 layers of this model, so the gain is far smaller with 96 layers. An exchange took 0.1 to 0.5 ms here, including the wait for the slowest core.
 
+Twenty one-thread processes on an idle 32-core machine, loopback, `studio,layers=20`, release builds, `scripts/benchmark-groups`, one run each. No answer was compared with the reference.
+
+| | caa3220e, a chain | ed066363, five groups of 4 | Ratio |
+| --- | --- | --- | --- |
+| One chat, tokens/s over 32 tokens | 2.16 | 4.88 | 2.25 |
+| Its token, ms | 448 computing, 11 on links | 147 computing, 48 in exchanges, 6 on links | |
+| Six histories of up to 2,000 tokens, s | 67.8 | 48.6 | 1.40 |
+
+The goal for one chat was 3. A member computed its quarter in a third of the time, and waited 1.2 ms in each of 41 exchanges, probably for the slowest member, since a hop took 0.5 ms.
+**Six chats were not measured:** both runs of `real-chat` reached the timeouts that we had set (680 and 500 s, including the loading) before they printed a result.
+
 ## Simulated
 
 `simulate-chain`, 20 machines, `studio,layers=20`, 18 requests, two or three seeds. **Slow** machines have one thread (6.5 GB/s, 125 GOP/s) and 250 Mbit/s. **Fast** ones have eight times those rates and 1.8 Gbit/s.
