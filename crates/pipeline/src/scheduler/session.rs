@@ -314,11 +314,13 @@ impl Session {
 
     /// Whether a known token follows the issued rows, or a draft that may repay a work of its own.
     pub fn may_have_next_row(&self, costs: DraftCosts) -> bool {
-        let drafts = &self.stream.drafts;
+        let (drafts, tokens) = (&self.stream.drafts, &self.request.prompt);
+        // Calibration lowers the `confidence` of certain drafts too, after any mismatch on the chain.
         let is_useful = |Draft { confidence, .. }| {
-            confidence >= 1.0 || costs.is_work_profitable(drafts.compute_issued_probability() * confidence)
+            drafts.has_certain_drafts(tokens, 1)
+                || costs.is_work_profitable(drafts.compute_issued_probability() * confidence)
         };
-        self.count_unissued_rows() > 0 || drafts.list_drafts(&self.request.prompt).next().is_some_and(is_useful)
+        self.count_unissued_rows() > 0 || drafts.list_drafts(tokens).next().is_some_and(is_useful)
     }
 
     /// The issued positions whose tokens are known, so that no later row replaces their KV.

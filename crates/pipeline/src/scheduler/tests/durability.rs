@@ -236,6 +236,27 @@ fn retry_verifies_its_earlier_output_without_decode_steps() {
 }
 
 #[test]
+fn retry_pipelines_its_draft_chunks_after_another_retry_has_mismatched() {
+    let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let max_chunk_counts = [(0, false), (1, true), (2, false)].map(|(id, has_mismatch)| {
+        let request = create_request(&mut random, &[], 20, 250);
+        let mut draft_tokens = generate_expected(&request);
+        draft_tokens[5] ^= u32::from(has_mismatch);
+        chain.submit_with_output(id, request.clone(), EarlierOutput { draft_tokens, ..Default::default() });
+        let mut max_chunk_count = 0;
+        while chain.run_step(&mut random) {
+            chain.collect_outputs();
+            let chunks = chain.pending.values().flatten().filter(|(work, _)| !work.draft_tokens.is_empty());
+            max_chunk_count = max_chunk_count.max(chunks.count());
+        }
+        chain.check_output(id, &request);
+        max_chunk_count
+    });
+    assert_eq!([max_chunk_counts[0], max_chunk_counts[2]], [CONFIG.session_chunk_count; 2]);
+}
+
+#[test]
 fn draft_of_a_model_with_a_larger_vocabulary_is_dropped() {
     let mut chain = MockChain::new(CONFIG);
     let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 30);
