@@ -26,6 +26,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A seed of the stage simulation did not replay](stage-simulation-reads-real-time.md)
 - [The stage-failure cases allow 38 s for the error](stage-failure-error-limit.md)
 - [Nine mutants of the prefix cache survived](surviving-cache-mutants.md)
+- [A test's count of accepted drafts depended on measured times](draft-count-depends-on-load.md)
 
 ## Pages and the terminal kept stale state
 

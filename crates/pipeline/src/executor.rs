@@ -195,6 +195,12 @@ impl Executor {
         self.queue.has_exchanges()
     }
 
+    /// Whether the sampler thread of a session with a grammar has tasks left.
+    #[cfg(test)]
+    pub fn has_unfinished_samples(&self) -> bool {
+        self.slots.iter().filter_map(|slot| slot.sampler.as_ref()).any(SessionSampler::has_unfinished_work)
+    }
+
     /// The time of one decode row in all layers of the stage.
     pub fn get_solo_time(&self) -> Duration {
         self.queue.get_solo_time()

@@ -2,7 +2,7 @@
 //!
 //! A seed decides the placement, the requests, the faults and which part advances next, so a failure replays exactly:
 //! `LAYERPOOL_SEEDS=100..2000 cargo test -p layerpool-pipeline --lib stage::simulation`. Links, disks and routers are
-//! models. No request has a grammar, because grammars use real threads.
+//! models. Grammars use real threads, for which each step waits.
 
 mod client;
 mod drafter;
@@ -10,6 +10,7 @@ mod groups;
 mod hop;
 mod machine;
 mod member_link;
+mod prediction;
 
 use super::protocol::Action;
 use crate::{

@@ -98,6 +98,7 @@ impl Machine {
             model = model.with_prediction_layer(&fixture.shards, chain.get_max_session_count()).unwrap();
         }
         let model = model.with_slots(chain.slot_count).unwrap();
+        let model = model.with_vocabulary(&fixture.model.get_metadata().vocabulary).unwrap();
         let (stage, profile) = (&chain.stages[stage_index], &fixture.profile);
         let page_bytes = model.get_section_bytes()
             * (profile.list_page_sections(stage.get_layers(), stage.share).len()
@@ -170,6 +171,9 @@ impl Machine {
                 }
             }
             _ => self.executor.run_step(pool, Duration::ZERO),
+        }
+        while self.executor.has_unfinished_samples() {
+            std::thread::yield_now();
         }
         let mut context = self.context.lock();
         *now = context.now;
