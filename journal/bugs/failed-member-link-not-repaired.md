@@ -1,6 +1,6 @@
 # A failed link between two members of a group is neither named nor repaired
 
-Status: open at 92aaead9.
+Status: fixed. Found at 92aaead9.
 
 **Found by** a model-run test in network namespaces, in three of three runs.
 
@@ -10,4 +10,7 @@ The running stream waited all that time, and completed correctly once the path r
 
 **Without the trigger.** With the same fault between the second and third members, which are neighbours in the ring, status names the path, and the standby served at the first sample, after 22 s.
 
-**Probable cause,** from reading: `serve_stages` reports a `hop_fault` only for the link to the next stage, so the leader learns of no other link between members.
+**Cause.** `serve_stages` reported a `hop_fault` only for the link to the next stage, so the leader learned of no other link between members.
+
+**Fix.** A stage reports the first fault among all of its outbound links. In the same scenario, status named the path and the standby served at the first sample, after 22 s.
+`blocked_path_between_members_that_are_not_neighbors_is_named` tests it. The planner's `list_hops` still has only the ring's hops, which must change before it chooses groups.

@@ -18,6 +18,11 @@ LAYERPOOL = os.environ["LAYERPOOL"]
 TIMEOUT_SECONDS = 90
 
 
+def is_every_loss_covered(coverage):
+    """Until the copies are complete, the stage may have the only shards."""
+    return bool(coverage) and all(loss["slot_count"] and not loss["missing_bytes"] for loss in coverage)
+
+
 def wait_until(get_result):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while time.monotonic() < deadline:

@@ -17,7 +17,7 @@ import ollama
 import openai
 import pytest
 from huggingface_hub import snapshot_download
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, is_every_loss_covered, wait_until
 from PIL import Image, ImageDraw, ImageOps
 from safetensors import safe_open
 from safetensors.numpy import save_file
@@ -190,11 +190,6 @@ def test_preempted_and_drafted_answers_equal_the_reference(node, reference):
     with ThreadPoolExecutor(len(questions)) as executor:
         answers = executor.map(lambda question: generate_logprobs(node, question, **options), questions)
         assert [generate_logprobs(reference, question, **options) for question in questions] == list(answers)
-
-
-def is_every_loss_covered(coverage):
-    """Until the copies are complete, the stage may have the only shards."""
-    return bool(coverage) and all(loss["slot_count"] and not loss["missing_bytes"] for loss in coverage)
 
 
 def has_standby(coverage):

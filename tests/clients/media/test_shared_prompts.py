@@ -10,7 +10,7 @@ from pathlib import Path
 import anthropic
 import openai
 import pytest
-from local_cluster import LocalCluster, Server, wait_until
+from local_cluster import LocalCluster, Server, is_every_loss_covered, wait_until
 
 MODEL = ["--model", "synthetic:micro,layers=4", "--context", "4096"]
 # A page, and the tokens that may merge with the text after the prompt.
@@ -155,6 +155,7 @@ def test_spare_machine_computes_the_prompt_after_a_takeover(cluster: LocalCluste
     nodes[0].wait_for_voters(3)
     add_prompt(nodes[0])
     wait_until_computed(nodes[0])
+    wait_until(lambda: is_every_loss_covered(nodes[0].fetch_json("/cluster/status")["coverage"]))
     [chain] = nodes[0].fetch_json("/cluster/status")["chains"]
     cluster.nodes.pop(chain["stages"][0]["node"]).kill_process()
     survivor = next(iter(cluster.nodes.values()))

@@ -333,6 +333,31 @@ async fn node_that_can_only_dial_out_is_named_and_the_rest_serve() -> Result<()>
 }
 
 #[tokio::test]
+async fn blocked_path_between_members_that_are_not_neighbors_is_named() -> Result<()> {
+    if skip_unless_root("blocked_path_between_members_that_are_not_neighbors_is_named") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 4])?;
+    let path = testbed.get_directory().join("placement.toml");
+    std::fs::write(&path, "[[stage]]\nnodes = ['host-0', 'host-1', 'host-2', 'host-3']\nlayer_count = 96")?;
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 128);
+    options.creator_arguments.push(format!("--placement={}", path.display()));
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..4)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await?;
+
+    testbed.get_network()?.partition_hosts(&[1], &[3])?;
+    let is_named = |status: &ClusterStatus| {
+        let paths = ["path between host-1 and host-3", "path between host-3 and host-1"];
+        paths.iter().any(|path| status.warnings.concat().contains(path))
+    };
+    cluster.wait_for_status("the blocked path is named", TIMEOUT, is_named).await?;
+    testbed.get_network()?.heal_partitions()?;
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
 async fn model_that_only_a_machine_behind_a_firewall_has_replaces_none() -> Result<()> {
     if skip_unless_root("model_that_only_a_machine_behind_a_firewall_has_replaces_none") {
         return Ok(());

@@ -84,7 +84,7 @@ pub struct RunningStage {
     executor_id: ExecutorId,
     commands: mpsc::UnboundedSender<StageCommand>,
     status: watch::Receiver<StageStatus>,
-    hop_fault: watch::Receiver<Option<HopFault>>,
+    hop_faults: Vec<(NodeId, watch::Receiver<Option<HopFault>>)>,
     speed_meter: Arc<Mutex<SpeedMeter>>,
     drafter: watch::Sender<Option<DrafterAddress>>,
     _tasks: Vec<AbortOnDropHandle<()>>,
@@ -266,6 +266,8 @@ impl StageHost {
         self.stages.lock().insert(address, registration);
         self.stage_start.notify_waiters();
         let (fault, hop_fault) = watch::channel(None);
+        let member_faults = member_links.iter().map(|link| (link.node, link.fault.subscribe()));
+        let hop_faults = std::iter::once((next_node, hop_fault)).chain(member_faults).collect();
         let link = OutboundLink {
             transport: self.transport.clone(),
             compute: self.compute.clone(),
@@ -310,7 +312,7 @@ impl StageHost {
             executor_id,
             commands: command_sender,
             status,
-            hop_fault,
+            hop_faults,
             speed_meter,
             drafter,
             _tasks,
@@ -396,9 +398,9 @@ impl RunningStage {
         self.speed_meter.lock().sample_speed(Instant::now(), estimator)
     }
 
-    /// The fault of the hop to the next stage.
-    pub fn watch_hop_fault(&self) -> watch::Receiver<Option<HopFault>> {
-        self.hop_fault.clone()
+    /// The faults of the hops to the next stage and then to the other members of the group, each with its receiver.
+    pub fn watch_hop_faults(&self) -> Vec<(NodeId, watch::Receiver<Option<HopFault>>)> {
+        self.hop_faults.clone()
     }
 }
 

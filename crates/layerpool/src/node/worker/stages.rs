@@ -21,9 +21,9 @@ pub(super) async fn serve_stages(
     stages: &[(usize, RunningStage)],
     effects: &mut Effects,
 ) -> anyhow::Result<Infallible> {
-    let (context, chain) = (&attempt.worker.context, &attempt.assignment.chain);
+    let context = &attempt.worker.context;
     let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
-    let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
+    let mut faults: Vec<_> = stages.iter().flat_map(|(_, stage)| stage.watch_hop_faults()).collect();
     let mut views = context.control.watch_view();
     let mut speed_ticks = context.transport.get_clock().create_interval(SPEED_SAMPLE_INTERVAL);
     let (mut load, mut speed_percent, mut sent_report) = (ChainUsage::default(), None, None);
@@ -45,15 +45,13 @@ pub(super) async fn serve_stages(
                 (speed_percent, load) = (sample_speed(attempt, profile, stages), stages[0].1.watch_status().borrow().load);
             }
             (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
-            (result, ..) = select_all(faults.iter_mut().map(|fault| fault.changed().boxed())) => result?,
+            (result, ..) = select_all(faults.iter_mut().map(|(_, fault)| fault.changed().boxed())) => result?,
         }
         let current: Vec<_> =
             stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
-        let get_next_node = |index: usize| chain.stages[(index + 1) % chain.stages.len()].node;
         let report = ChainReport::Loaded {
             is_linked: current.iter().all(|(_, status)| status.is_linked),
-            hop_fault: (stages.iter().zip(&faults))
-                .find_map(|((index, _), fault)| Some((get_next_node(*index), (*fault.borrow())?))),
+            hop_fault: faults.iter().find_map(|(node, fault)| Some((*node, (*fault.borrow())?))),
             has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
             streams: current.first().and_then(|(_, status)| status.streams),
             speed_percent,
