@@ -288,3 +288,42 @@ The changelog limits "a refused `up` changes no setting" to a refusal before the
 **After that reading.** The violation of an epoch's slots was [reproduced twice](bugs/checker-ignores-slot-demand.md), with exactly the chain that the check now omits.
 The test of the firewall's `model add`, and one of a change of options, now wait for their states. The drafter's test checks its thread again after the stop, and is skipped without root. Those three changes had no second reader.
 Their author kept the test of concurrent removals, since its other message needs 20 s without a leader.
+
+## The second reading from caa3220e to 7f06e9fb
+
+This reading was model-run, by a reader who wrote none of the changes. It covered every test, checker and scenario that lost or changed a line, and the changes to the promises in the manual. The reader ran only the tests that it restored.
+
+**Weaker, and restored.**
+
+| Check | What was lost | Restoration |
+| --- | --- | --- |
+| The testbed's hang check, "no token for 120 s" | Its code had not changed, but each new heartbeat restarted its timeout, so **it could not fail.** Fault runs from 22d65c07 until 52ca2f74 did not check that promise | Heartbeats no longer count. `stream_with_only_heartbeats_times_out` fails without that |
+| One fingerprint, in `load/record.rs` and `openai_sdk_chats.py` | Any chunk before the first text could lack it, and the script also ignored a wrong one there | It may be null only after a wait that can cause a heartbeat. The script was not run |
+| `pages_count_as_copied_if_the_successor_disconnects_directly_after_its_copy` | It passed an empty set of successors, so it could not fail | `..._after_its_acknowledgement` names the successor. **Still narrower:** one that disconnects before its acknowledgement and does not return now causes the warning |
+| The control simulator's checker | It compared only an added model's last two plans, and had lost cases of unloaded and superseded chains | By its author, in d5abd34b. A draining chain in an outage is exempt from the check of loads |
+
+**Still weaker.**
+
+| Test or promise | Verdict |
+| --- | --- |
+| A whole response that fails late | It has an HTTP status for 50 s instead of 240 s, unless it already waits for an absent machine. Later it gets 200, the error object and a broken connection, so its end is explicit. A proxy's HTTP/1.0 client sees a regular end after that object. `tests/promises` is unchanged, and reports the broken connection as a violation |
+| A stream's first chunk; a chain's queue; cache scopes | The fingerprint is null after a wait of 100 s. An overloaded chain can refuse before its queue is full. A shared prompt's cached tokens reveal its use, with the caller's leading whitespace. The manual states all three |
+| `most_tokens_are_drafted_...` | **Its limit was lowered after a failure,** from 30 drafts to 1. [Its author's runs](bugs/draft-count-depends-on-load.md) show that it also failed under load at caa3220e. A new test requires over 50 for the same architectures in virtual time, so only the real threads and links lose that check |
+| `test_documents.py` | `extract_lines` now ignores spacing, and `extract_rows` assigns each cell to its nearest heading. Wrapped cells are expected on separate lines, values below a merged heading in one cell, and two short columns side by side. The case without headings has a third row. Five expected failures and one case now pass; that of different layouts passes if any space differs |
+| `cut_commentary_has_only_the_text_of_the_model` | **The expected failure became a passing test by allowing invisible characters.** The content still differs from the model's text, and the README no longer lists that. It also checks the continuation now |
+| The widening test of bench-model | Its input was enlarged after the new numerics. Equal bits hold only from 512 to 6,144 columns, which `widening.rs` states |
+| `test_spare_machine_computes_the_prompt_after_a_takeover` (new) | A wait for second copies was added before its kill |
+
+**As strict.**
+
+| Tests | Verdict |
+| --- | --- |
+| Engine, pipeline, planner and page-store tests of pages by KV head; the checks of plans in the testbed and in `tests/promises` | New signatures and section numbers. Shares must partition each layer. The testbed checks a group's cache as a sum. No tolerance or existing hash of the kernels or of the model tools changed |
+| `drain_and_leave_warn_...`; the successor that has not connected | Stricter: no retry, two more cases, and the stored pages are checked |
+| The two outage scenarios of added models | Their spare now joins late, so that the stream has no standby. A new scenario has the former fleet, and requires that the stream continues |
+| The other control scenarios, and `select_draft` | Renamed, with the same limits and seeds. They run the shipped worker, which needs the draft model's files. No golden trace has more failed streams |
+| `revocable_memory_is_revoked_...`; the call of `plan_takeover` | Their mechanisms were deleted. `drafter_yields_to_any_chain_only_if_that_makes_room` has the same boundary |
+| The hub's partial snapshots | Stricter: they are refused instead of selected late. A cache without a file list remains a known bug, now without an expected failure |
+| `escape_gets_the_logit_...`, `syntax.rs` and the expected failures of raw whitespace | Raw whitespace is now allowed and then escaped. The parsed values are still compared exactly |
+| The expected failures of validation | Their former inputs pass as ordinary tests. The new ones have 130 levels, and a union of 500 schemas |
+| `n`, the dashboard, the scheduler's tests, the request reports and the data directory of version 5 | Adapted to a new limit, column, constant or order. `n` is refused for 0 and 17 |
