@@ -11,7 +11,7 @@ pub use status::describe_added_models;
 use super::worker::Worker;
 use layerpool_api::{ModelDescription, ServedModel};
 use layerpool_control::AddedModelView;
-use layerpool_types::ContentHash;
+use layerpool_types::{ChainPhase, ContentHash};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokenizer_cache::TokenizerCache;
 use tokio::{sync::watch, time::timeout};
@@ -50,7 +50,9 @@ impl AddedModels {
 
     /// The error says why `model` takes no request.
     pub async fn wait_for_model(&self, model: &AddedModelView) -> Result<Arc<ServedModel>, String> {
-        if let Some(problem) = status::describe_problem(&self.worker.context, model) {
+        if let Some(problem) = status::describe_problem(&self.worker.context, model)
+            && !self.wait_for_successor(model).await
+        {
             return Err(format!("{}: {problem}", model.name));
         }
         self.worker.check_tokenizer_memory(model.workload.model)?;
@@ -69,6 +71,26 @@ impl AddedModels {
                 model.name
             )),
         }
+    }
+
+    /// A chain drains as soon as its model's options change, and the leader plans its successor in a later commit. Returns
+    /// whether `model` has got that successor. It does not wait for one that cannot fit.
+    async fn wait_for_successor(&self, model: &AddedModelView) -> bool {
+        const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
+        let context = &self.worker.context;
+        if model.chains.is_empty()
+            || model.failure.is_some()
+            || !capacity::has_room(context, &context.get_view(), model, &model.workload, None)
+        {
+            return false;
+        }
+        let has_successor = |current: &AddedModelView| {
+            get_model_key(current) == get_model_key(model)
+                && current.chains.iter().any(|chain| chain.phase != ChainPhase::Draining)
+        };
+        let mut views = context.control.watch_view();
+        let successor = views.wait_for(|view| view.added_models.iter().any(has_successor));
+        timeout(PLANNING_TIMEOUT, successor).await.is_ok_and(|result| result.is_ok())
     }
 
     async fn load_descriptions(self: Arc<Self>) -> Result<(), watch::error::RecvError> {

@@ -178,9 +178,10 @@ impl ChatClient {
         });
         let mut events = body.eventsource();
         let mut outcome = Outcome::Truncated;
-        let mut deadline = Instant::now() + self.event_timeout;
+        let mut progress_time = Instant::now();
         loop {
-            let data = match tokio::time::timeout_at(deadline, events.next()).await {
+            let timeout = self.event_timeout.saturating_sub(progress_time.elapsed());
+            let data = match tokio::time::timeout(timeout, events.next()).await {
                 Ok(Some(Ok(event))) => event.data,
                 Ok(None) => return outcome,
                 Ok(Some(Err(EventStreamError::Transport(error)))) => return Outcome::TransportError(error.to_string()),
@@ -195,7 +196,7 @@ impl ChatClient {
             let chunk_count = record.chunk_times.len();
             match record.apply_event(&data, &mut outcome) {
                 Ok(EventKind::Heartbeat) => {}
-                Ok(EventKind::Progress) => deadline = Instant::now() + self.event_timeout,
+                Ok(EventKind::Progress) => progress_time = Instant::now(),
                 Err(error) => return Outcome::Malformed(format!("{error}: {data}")),
             }
             if record.chunk_times.len() > chunk_count {
