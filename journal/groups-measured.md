@@ -7,3 +7,60 @@ On one machine the members share a memory bus, and an exchange has no latency. S
 1. With a forced placement, how much faster than caa3220e's chain are six chats and one chat, when 20 one-thread machines exchange over a real network?
 2. Which group size is best there, and where does a token's time then go?
 3. What remains of that at full size, where eight threads make an exchange eight times as expensive in proportion?
+
+All runs are model-run, on shared Zen 4 VMs with AVX-512, links of 1 to 2 Gbit/s through tunnels, and round trips of 2 to 4 ms. Each figure is one run. Groups were forced, with equal shares.
+
+## One thread on each of 20 machines
+
+`synthetic:studio,layers=20` and `real-chat --requests 12 --history-tokens 8000 --seed 7`. The three clusters ran **at the same time** on the same eight-core machines, each on its own two cores, so they met the same noise and shared the links.
+Two of the 20 machines had 35% steal time, and were replaced beforehand. The groups ran d457f7b6, which lacks the fan-out of decode works and the window of two chunks for each group.
+
+| | caa3220e | Groups of 2 | Groups of 4 | Goal |
+| --- | --- | --- | --- | --- |
+| Six chats, tokens/s | 1.30 | 1.48 (1.14) | 1.49 (1.15) | 2 |
+| Of the pooled roofline | 20% | 25% | 25% | 50% |
+| One chat, decode alone over 32 tokens | 1.53 | 1.92 (1.25) | 2.05 (1.34) | 3 |
+| First token, median; p95, s | 12.3; 72 | 10.7; 81 | 12.1; 95 | Half |
+| Six histories, s | 139 | 126 | 136 | |
+| A token of six chats, ms: computing | 537 | 297 | 163 | |
+| In exchanges | | 159 | 298 | |
+| Queueing; on the ring's links | 67; 75 | 65; 79 | 53; 77 | |
+| Busy, median machine | 37% | 44% | 50% | |
+
+All 12 answers of the groups of 4 (3,144 tokens) equal the reference, and those of the groups of 2 equal them in text and log-probabilities. Those of caa3220e were not checked.
+With 20 layers the head is 11% of the weights that a token reads, instead of 2%. That flatters groups, which divide it.
+
+**The exchanges take back what the division gains.** Computing falls as expected, but each of 40 exchanges costs 4.0 ms in groups of 2 and 7.5 ms in groups of 4. The emulation had assumed 1.1 to 2.4.
+A Python loop beside the chats, which spun for 3.5 ms and then exchanged 10 kB with each peer, shows the network's part:
+
+| Members | Mean time of an exchange in each group, ms | p99 |
+| --- | --- | --- |
+| 2 | 1.3, 1.3, 1.3, 1.5, 1.7, 2.4, 2.5, 2.7, 2.7, 8.4 | 5 to 41 |
+| 4 | 2.0, 2.1, 2.2, 4.6; the group with the slowest pair failed to connect | 7 to 22 |
+
+So a half to two thirds is the network with its tail. We attribute the rest to waiting for the slowest member, without having measured that separately.
+
+## Two-core machines
+
+We expected two-core VMs to suffice, and they did not. They had 10 to 45% steal time, mean round trips of 2.5 to 13 ms, and other slow machines every few minutes. One chat in groups of 4 got 1.82, 2.24 and, after three
+replacements, 1.47 tokens/s, with exchanges of 6 to 9 ms. Six chats got 1.22. caa3220e got 1.53 and 1.13 on 20 other such machines. A chain pays the mean of that noise, and a group its maximum.
+
+## Full size
+
+`synthetic:studio` on the same 20 eight-core machines, one after another, with 7f06e9fb. Ten groups of 2 loaded in 95 s. These answers were not checked.
+
+| Decode alone, 16 to 32 tokens | Tokens/s | Computing, ms | In 193 exchanges | Queueing and links |
+| --- | --- | --- | --- | --- |
+| caa3220e, one chat | 0.91 | 1,026 | | 75 |
+| The chain of 7f06e9fb | 0.91 | 1,025 | | 72 |
+| Groups of 2, eight threads, two runs | 0.48, 0.69 | 815, 666 | 1,087, 670 | 180, 117 |
+| Six threads, two runs | 0.82, 0.62 | 537, 867 | 565, 602 | 111, 141 |
+| Six threads, each of six chats | 0.83 | 591 | 447 | 202 |
+
+**On this network, groups of 2 make one chat slower at full size:** 0.53 to 0.91 times. They can save at most 513 ms, and 193 exchanges of 2.3 to 5.6 ms cost as much or more. They break even at 2.6 ms, and the goal of 1.5 times needs 0.7 ms.
+We guessed that eight spinning threads starve the network threads. Six threads shortened the exchanges a little, within the noise. We therefore did not run `real-chat` on these groups.
+
+## The cost model
+
+The planner treats a group as one machine with the pace of its slowest member, and adds the slowest link's delay for each exchange. For the one-thread machines with a delay of 1 ms on each link, it predicts 1.20, 1.68 and 2.32 tokens/s, against the measured 1.30, 1.48 and 1.49.
+**It is 56% too high for groups of 4,** since it knows no spread of latency or speed. It must learn those before it may choose groups.
