@@ -47,7 +47,7 @@ replacements, 1.47 tokens/s, with exchanges of 6 to 9 ms. Six chats got 1.22. ca
 
 ## Full size
 
-`synthetic:studio` on the same 20 eight-core machines, one after another, with 7f06e9fb. Ten groups of 2 loaded in 95 s. These answers were not checked.
+`synthetic:studio` on the same 20 eight-core machines, one after another, with 7f06e9fb. Ten groups of 2 loaded in 95 s. The eight answers of the first run with eight threads and of the last two rows' second run (172 tokens) equal the reference.
 
 | Decode alone, 16 to 32 tokens | Tokens/s | Computing, ms | In 193 exchanges | Queueing and links |
 | --- | --- | --- | --- | --- |

@@ -1,5 +1,29 @@
 # Where the main job's time goes
 
+## Full size at 7f06e9fb, beside caa3220e
+
+One model-run pair with default settings, so without groups or a draft model: `synthetic:studio` on the same 20 shared Zen 4 VMs, each with eight threads and 29 GB, and `testbed measure --scenarios real-chat --requests 18 --seed 7`.
+caa3220e ran first. The nodes measured 1,193 GB/s of reading, 29.7 TOP/s in matrices and 16.2 in attention, in all. Four answers of 7f06e9fb (854 tokens) equal the reference. Four further checks timed out, and the other answers were not checked.
+
+| | caa3220e | 7f06e9fb | Limit |
+| --- | --- | --- | --- |
+| Six histories, s | 502 | **324** | Not counted |
+| 18 turns, request-seconds / 6 | 1,216 | 1,290 | 170: the pooled roofline, which is reading here; arithmetic takes 115 |
+| **Tokens/s per session** | **0.64** (14%) | **0.60** (13%) | 4.6 |
+| Gap between tokens, median; p99, s | 1.40; 2.37 | 1.51; 2.28 | |
+| First token, median; p95, s | 12.2; 195 | 16.6; 224 | |
+| A token, ms: computing; queueing; links | 1,092; 265; 80 | 1,197; 270; 78 | |
+| Busy in the chats: the median machine; 90%; the busiest | 28; 44; 55% | 27; 40; 72% | |
+| One chat before the histories, tokens/s | 0.91 | 0.91 | |
+
+The times at which single machines finished each phase were not recorded.
+
+- **The main job did not become faster:** its ratio is 0.94, and its first tokens came later. The machines still wait for 70% of the time, for the token to come round.
+- **The machines' noise exceeds that difference.** Status named several machines at 25 to 45% of their planned speed in both runs. The busiest machine of the second run was at 25%, and caa3220e reached its fourth plan. One pair cannot exclude a regression.
+- **Stages compute a token in 1.1 s, where their measured read rates allow about 0.7 s.** Slow machines probably explain part of that; it was not traced.
+- **The histories are 1.55 times as fast,** which we attribute to the [larger window](long-prompts.md).
+- **Groups do not remove the waiting on this network,** whose round trips take 2 to 4 ms: see [their measurements](groups-measured.md). Drafts need no exchange, so they are the next thing to measure here.
+
 ## Full size at caa3220e
 
 One model-run measurement of caa3220e with default settings: `synthetic:studio` (420 GB, 96 layers, six sessions of 32,768 tokens) on 21 separate VMs, each with 8 Zen 3 cores (AVX2) and a budget of 29 GB.
