@@ -13,7 +13,7 @@ caa3220e ran first. The nodes measured 1,193 GB/s of reading, 29.7 TOP/s in matr
 | Gap between tokens, median; p99, s | 1.40; 2.37 | 1.51; 2.28 | |
 | First token, median; p95, s | 12.2; 195 | 16.6; 224 | |
 | A token, ms: computing; queueing; links | 1,092; 265; 80 | 1,197; 270; 78 | |
-| Busy in the chats: the median machine; 90%; the busiest | 28; 44; 55% | 27; 40; 72% | |
+| Busy in the chats: the median machine; 90%; the busiest | 27; 44; 55% | 27; 40; 72% | |
 | One chat before the histories, tokens/s | 0.91 | 0.91 | |
 
 The times at which single machines finished each phase were not recorded.
