@@ -60,6 +60,12 @@ replacements, 1.47 tokens/s, with exchanges of 6 to 9 ms. Six chats got 1.22. ca
 **On this network, groups of 2 make one chat slower at full size:** 0.53 to 0.91 times. They can save at most 513 ms, and 193 exchanges of 2.3 to 5.6 ms cost as much or more. They break even at 2.6 ms, and the goal of 1.5 times needs 0.7 ms.
 We guessed that eight spinning threads starve the network threads. Six threads shortened the exchanges a little, within the noise. We therefore did not run `real-chat` on these groups.
 
+## Six chats on one machine
+
+`scripts/benchmark-groups` with 20 one-thread nodes, a context of 8,192 and 12 requests gave no ratio, because our timeout of 420 s for each run, including loading and the reference check, was too short.
+caa3220e finished two of three runs, with 0.86 and 0.87 tokens/s. Groups of 4 at 7f06e9fb printed no figure: one run had reached its reference check, and two had not.
+So their whole run was not much shorter than the chain's, and it used 35 to 45% more CPU time. That speaks against a factor of 2 there. A repetition needs a timeout of 900 s.
+
 ## The cost model
 
 The planner treats a group as one machine with the pace of its slowest member, and adds the slowest link's delay for each exchange. For the one-thread machines with a delay of 1 ms on each link, it predicts 1.20, 1.68 and 2.32 tokens/s, against the measured 1.30, 1.48 and 1.49.
