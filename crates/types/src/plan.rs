@@ -21,7 +21,7 @@ impl StageMemory {
 /// How a stage that reads experts from its disk divides its weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpertPaging {
-    /// The part of `StageMemory::weight_bytes` that is loaded before the stage serves. The rest caches experts.
+    /// The part of `StageMemory::weight_bytes` without which the stage cannot serve. The rest caches further experts.
     pub pinned_bytes: u64,
     /// The expert bytes that exceed that cache.
     pub on_disk_bytes: u64,
@@ -42,7 +42,7 @@ pub struct Stage {
     /// The shares of a group's members partition the whole, in the order of the stages.
     #[serde(default)]
     pub share: Share,
-    /// `None` if the stage loads all of its weights before it serves.
+    /// `None` if the stage has memory for all of its weights.
     #[serde(default)]
     pub expert_paging: Option<ExpertPaging>,
 }
