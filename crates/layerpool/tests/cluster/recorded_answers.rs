@@ -18,7 +18,7 @@ async fn run_traffic(cluster: &Cluster, text_seed: u64) -> Result<Vec<RequestRec
     let schedule = TurnSchedule::draw_schedule(random, &options, 6, CONTEXT_TOKENS);
     let mut load = ConversationLoad::new(random, schedule, &options, &cluster.list_endpoints(), TIMEOUT);
     load.send_histories().await?;
-    load.run_timed_turns().await
+    Ok(load.run_timed_turns().await?.0)
 }
 
 /// Returns whether the check passed, and its standard output and error.

@@ -100,6 +100,8 @@ pub struct ScenarioResult {
     pub values: Vec<(Measure, f64)>,
     /// Every timed request.
     pub records: Vec<RequestRecord>,
+    /// The requests that kept the load constant until the last timed one had ended.
+    pub untimed_records: Vec<RequestRecord>,
     /// Where the stages spent their time, as indented lines.
     pub stage_description: String,
 }
@@ -128,7 +130,8 @@ impl ScenarioTarget<'_> {
     /// Fails if a request failed.
     pub async fn run_scenario(&self, scenario: Scenario) -> Result<ScenarioResult> {
         let random = scenario.create_random(self.seed);
-        let mut runner = ScenarioRunner { target: self, random, start_times: self.fetch_stage_times().await? };
+        let start_times = self.fetch_stage_times().await?;
+        let mut runner = ScenarioRunner { target: self, random, start_times, untimed_records: Vec::new() };
         let (mut values, records) = match scenario {
             Scenario::Chat => runner.measure_chat().await?,
             Scenario::DecodeOne => runner.measure_decode(Measure::DecodeOneRate, 1).await,
@@ -151,7 +154,8 @@ impl ScenarioTarget<'_> {
         if matches!(scenario, Scenario::RealChat | Scenario::DecodeAll) {
             values.extend(end_times.summarize_interval(&runner.start_times));
         }
-        Ok(ScenarioResult { values, records, stage_description: end_times.describe_interval(&runner.start_times) })
+        let stage_description = end_times.describe_interval(&runner.start_times);
+        Ok(ScenarioResult { values, records, untimed_records: runner.untimed_records, stage_description })
     }
 
     async fn fetch_stage_times(&self) -> Result<StageTimes> {
@@ -168,6 +172,7 @@ struct ScenarioRunner<'a> {
     random: ChaCha8Rng,
     /// The counters at the start of the timed part.
     start_times: StageTimes,
+    untimed_records: Vec<RequestRecord>,
 }
 
 impl ScenarioRunner<'_> {
@@ -194,7 +199,8 @@ impl ScenarioRunner<'_> {
         load.send_histories().await?;
         eprintln!("  the histories took {:.1} s", start.elapsed().as_secs_f64());
         self.start_times = self.target.fetch_stage_times().await?;
-        let records = load.run_timed_turns().await?;
+        let (records, untimed_records) = load.run_timed_turns().await?;
+        self.untimed_records = untimed_records;
         Ok((summarize_chat(&records), records))
     }
 

@@ -22,6 +22,9 @@ pub struct MeasureOptions {
     /// Write the timed requests to this file for `layerpool reference --check`, instead of checking them here
     #[arg(long = "record", value_name = "FILE")]
     record_path: Option<PathBuf>,
+    /// Write the untimed requests of real-chat to this file, for `bench-model replay`
+    #[arg(long = "record-untimed", value_name = "FILE")]
+    untimed_record_path: Option<PathBuf>,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -46,6 +49,9 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         print!("{}", result.stage_description);
         all_records.extend_from_slice(&result.records);
         options.record_path.iter().try_for_each(|path| write_json_lines(path, &all_records))?;
+        if let (Scenario::RealChat, Some(path)) = (scenario, &options.untimed_record_path) {
+            write_json_lines(path, &result.untimed_records)?;
+        }
         if scenario == Scenario::RealChat && !options.is_peer {
             let profile = read_model_profile(&options.cluster)?;
             let status = target.endpoints[0].fetch_status().await?;

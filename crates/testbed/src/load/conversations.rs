@@ -8,7 +8,7 @@ use super::schedule::{ScheduleOptions, Turn, TurnSchedule};
 use super::{ChatClient, RequestRecord, create_chat_request, create_message, generate_text};
 use crate::Endpoint;
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
@@ -94,40 +94,41 @@ impl ConversationLoad {
         let turns = self.turns.schedule.history_turns.clone();
         let requests: Vec<_> =
             (0..).zip(&turns).map(|(index, &turn)| self.start_turn(self.seed, index, turn)).collect();
-        for (turn, record) in turns.iter().zip(try_join_all(requests).await?) {
+        for (turn, record) in turns.iter().zip(join_all(requests).await) {
+            record.check_completion()?;
             self.finish_turn(turn, if self.prose.is_some() { HISTORY_ANSWER } else { &record.text });
         }
         Ok(())
     }
 
-    /// Returns the timed requests, in the order of the schedule.
-    pub async fn run_timed_turns(mut self) -> Result<Vec<RequestRecord>> {
+    /// Returns the timed requests in the order of the schedule, and the untimed ones, of which the last are cancelled.
+    pub async fn run_timed_turns(mut self) -> Result<(Vec<RequestRecord>, Vec<RequestRecord>)> {
         let (request_count, user_count) = (self.options.request_count, self.turns.schedule.history_turns.len());
         let text_seed = !self.seed ^ self.options.text_seed;
-        let (mut in_flight, mut records) = (FuturesUnordered::new(), BTreeMap::new());
+        let (mut in_flight, mut records, mut untimed_records) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
         while records.len() < request_count.into() {
             while in_flight.len() < user_count {
                 let (index, turn) = self.turns.take_ready_turn();
                 let request = self.start_turn(text_seed, index, turn);
-                in_flight.push(async move { anyhow::Ok((index, turn, request.await?)) });
+                in_flight.push(async move { (index, turn, request.await) });
             }
-            let (index, turn, record) = in_flight.next().await.context("no request is in flight")??;
+            let (index, turn, record) = in_flight.next().await.context("no request is in flight")?;
+            record.check_completion()?;
             self.finish_turn(&turn, &record.text);
             if index < request_count.into() {
                 check_new_text_was_uncached(&turn, &record)?;
                 records.insert(index, record);
+            } else {
+                untimed_records.push(record);
             }
         }
-        Ok(records.into_values().collect())
+        self.clients.iter().for_each(|client| client.cancellation.cancel());
+        untimed_records.extend(in_flight.map(|(.., record)| record).collect::<Vec<_>>().await);
+        Ok((records.into_values().collect(), untimed_records))
     }
 
     /// The text depends on `text_seed` and `index`, and not on the order in which turns are sent.
-    fn start_turn(
-        &mut self,
-        text_seed: u64,
-        index: u64,
-        turn: Turn,
-    ) -> impl Future<Output = Result<RequestRecord>> + use<> {
+    fn start_turn(&mut self, text_seed: u64, index: u64, turn: Turn) -> impl Future<Output = RequestRecord> + use<> {
         let mut random = ChaCha8Rng::seed_from_u64(text_seed);
         random.set_stream(index);
         let messages = self.messages.entry(turn.conversation_index).or_default();
@@ -142,7 +143,7 @@ impl ConversationLoad {
         request["user"] = format!("user-{}", turn.conversation_index).into();
         request["logprobs"] = true.into();
         let client = self.clients[turn.conversation_index % self.clients.len()].clone();
-        async move { Ok(RequestRecord { kind: turn.kind, ..client.complete_request(request).await? }) }
+        async move { RequestRecord { kind: turn.kind, ..client.record_request(request).await } }
     }
 
     fn finish_turn(&mut self, turn: &Turn, answer: &str) {

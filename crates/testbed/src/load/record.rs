@@ -126,7 +126,7 @@ impl ChatClient {
     /// Like [`Self::record_request`], and fails unless the request completes.
     pub async fn complete_request(&self, request: Value) -> Result<RequestRecord> {
         let record = self.record_request(request).await;
-        ensure!(record.outcome == Outcome::Completed, "a request to {} ended with {:?}", record.node, record.outcome);
+        record.check_completion()?;
         Ok(record)
     }
 
@@ -236,6 +236,11 @@ fn classify_refusal(status: StatusCode, body: &[u8]) -> Outcome {
 }
 
 impl RequestRecord {
+    pub fn check_completion(&self) -> Result<()> {
+        ensure!(self.outcome == Outcome::Completed, "a request to {} ended with {:?}", self.node, self.outcome);
+        Ok(())
+    }
+
     pub fn get_time_to_first_token(&self) -> Option<f64> {
         Some(self.chunk_times.first()? - self.start_time)
     }
