@@ -85,6 +85,14 @@ impl MachineCosts {
         }
     }
 
+    pub fn scale_rates(mut self, read_factor: f64, arithmetic_factor: f64) -> Self {
+        let scale_rate = |rate: &mut u64, factor: f64| *rate = (*rate as f64 * factor) as u64;
+        scale_rate(&mut self.speed.read_bytes_per_second, read_factor);
+        scale_rate(&mut self.speed.matrix_operations_per_second, arithmetic_factor);
+        scale_rate(&mut self.speed.attention_operations_per_second, arithmetic_factor);
+        Self { thread_bytes_per_second: read_factor * self.thread_bytes_per_second, ..self }
+    }
+
     /// The factor by which passes slow down, if all machines would otherwise read `bytes_per_second` together.
     pub fn compute_contention(&self, bytes_per_second: f64) -> f64 {
         self.sharing.shared_gb_per_second.map_or(1.0, |rate| (bytes_per_second / (1e9 * rate)).hypot(1.0))

@@ -51,6 +51,9 @@ pub struct LayoutOptions {
     thread_gop_per_second: Option<f64>,
     #[command(flatten)]
     sharing: SharingOptions,
+    /// Machines read more slowly than planned, and have a third of their speed for this part of the time
+    #[arg(long = "drift", value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+    slow_percent: Option<u8>,
     /// A draft model, like --model. Its vocabulary does not matter
     #[arg(long, value_name = "SOURCE")]
     draft: Option<ModelSource>,
@@ -102,6 +105,8 @@ pub struct Layout {
     /// By the stage indexes of the sender and the receiver, which are members of one group.
     pub member_links: BTreeMap<(usize, usize), LinkEstimate>,
     pub draft: Option<DraftLayout>,
+    /// See `SpeedDrift`. `None` for constant speeds.
+    pub slow_fraction: Option<f64>,
     workload: Workload,
     pool: Pool,
 }
@@ -190,6 +195,7 @@ impl LayoutOptions {
                 .collect(),
             chain,
             hosts: indexes.iter().zip(indexes.iter().cycle().skip(1)).map(create_host).collect(),
+            slow_fraction: self.slow_percent.map(|percent| f64::from(percent) / 100.0),
             workload,
             pool,
         })

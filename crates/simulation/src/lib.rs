@@ -4,6 +4,7 @@
 
 mod cost;
 mod drafter;
+mod drift;
 mod exchange;
 mod layout;
 mod loads;
@@ -20,6 +21,7 @@ use layerpool_types::TrafficTotals;
 use layout::{Layout, LayoutOptions};
 use loads::{simulate_crowd, simulate_overload};
 use rayon::prelude::*;
+use ring::StepTimes;
 use stage::BusyTimes;
 use traffic::{RunResult, simulate_burst, simulate_chat, simulate_histories};
 
@@ -119,6 +121,15 @@ fn print_chat(layout: &Layout, runs: &Runs) {
         "mean request: {:.2} s until the first token, {:.2} s after it",
         compute_seconds(|record| record.get_time_to_first_token().unwrap_or(0.0)),
         compute_seconds(|record| record.list_gaps().sum()),
+    );
+    let compute_milliseconds = |get_seconds: fn(&StepTimes) -> f64| {
+        runs.compute_mean(|_, run| 1e3 * get_seconds(&run.step_times) / f64::from(run.step_times.step_count))
+    };
+    println!(
+        "mean step: {:.0} ms computing, {:.0} ms queueing, {:.0} ms on links and in exchanges",
+        compute_milliseconds(|times| times.compute),
+        compute_milliseconds(|times| times.queue),
+        compute_milliseconds(|times| times.round_trip - times.compute - times.queue),
     );
     let get_seconds = |record: &RequestRecord| record.end_time - record.start_time;
     println!(

@@ -1,6 +1,7 @@
 //! The product's `Scheduler`, and the ring of stages and links that its work travels around.
 
 use crate::drafter::{SimulatedDrafter, sample_token};
+use crate::drift::SpeedDrift;
 use crate::exchange::Payload;
 use crate::layout::{Layout, StageHost};
 use crate::stage::{BusyTimes, Frame, SimulatedStage, draw_noise_factor};
@@ -35,6 +36,8 @@ pub struct Ring<'a> {
     scheduler: Scheduler,
     /// Those of the chain, and then the drafter's machine if it is a spare.
     stages: Vec<SimulatedStage<'a>>,
+    /// One for each stage of the chain, or none.
+    drifts: Vec<SpeedDrift>,
     /// When each stage must be advanced next.
     wake_times: Vec<Option<Instant>>,
     /// When each stage has sent the decode rows, and the bulk frames, that it was given.
@@ -56,6 +59,16 @@ pub struct Ring<'a> {
     /// By slot, its request's seed and the position of its latest sample.
     samplers: BTreeMap<u32, (u64, usize)>,
     pub traffic: TrafficTotals,
+    pub step_times: StepTimes,
+}
+
+/// Sums over the decode steps that were not speculative, in seconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepTimes {
+    pub step_count: u32,
+    pub round_trip: f64,
+    pub compute: f64,
+    pub queue: f64,
 }
 
 impl<'a> Ring<'a> {
@@ -82,8 +95,12 @@ impl<'a> Ring<'a> {
         if let Some(draft) = &layout.draft {
             stages[draft.stage_index].drafter = Some(SimulatedDrafter::new(draft));
         }
+        let create_drift = |(host, index): (&StageHost, u64)| {
+            Some(SpeedDrift::new(host.machine, layout.slow_fraction?, seed << 16 | index))
+        };
         Self {
             layout,
+            drifts: hosts.iter().zip(0..).filter_map(create_drift).collect(),
             scheduler,
             wake_times: vec![None; stages.len()],
             stages,
@@ -99,6 +116,7 @@ impl<'a> Ring<'a> {
             random,
             samplers: BTreeMap::new(),
             traffic: TrafficTotals::default(),
+            step_times: StepTimes::default(),
         }
     }
 
@@ -150,6 +168,12 @@ impl<'a> Ring<'a> {
                     );
                 }
                 Some(Output::TokenOutcome(outcome)) => outcome.add_to_traffic(&mut self.traffic),
+                Some(Output::DecodeStep(step)) if !step.is_speculative => {
+                    self.step_times.step_count += 1;
+                    self.step_times.round_trip += 1e-9 * step.round_trip_nanoseconds as f64;
+                    self.step_times.compute += 1e-9 * step.timing.compute_nanoseconds as f64;
+                    self.step_times.queue += 1e-9 * step.timing.queue_nanoseconds as f64;
+                }
                 // Only pages in memory are reused.
                 Some(Output::FindSnapshots { slot, .. }) => self.scheduler.handle_found_snapshots(slot, &[], self.now),
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
@@ -239,6 +263,10 @@ impl<'a> Ring<'a> {
     }
 
     fn advance_stage(&mut self, index: usize) {
+        let seconds = self.get_elapsed_seconds();
+        if let Some(drift) = self.drifts.get_mut(index) {
+            self.stages[index].machine = drift.advance_to(seconds);
+        }
         let bytes_per_second: f64 = self.stages.iter().map(|stage| stage.bytes_per_second).sum();
         let other_bytes_per_second = bytes_per_second - self.stages[index].bytes_per_second;
         self.wake_times[index] = self.stages[index].advance_to(self.now, other_bytes_per_second);

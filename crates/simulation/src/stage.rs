@@ -77,7 +77,7 @@ impl BusyTimes {
 
 pub struct SimulatedStage<'a> {
     profile: &'a ModelProfile,
-    machine: MachineCosts,
+    pub machine: MachineCosts,
     stage: &'a Stage,
     has_divided_head: bool,
     queue: JobQueue,

@@ -1,7 +1,7 @@
 //! The testbed's scenarios, with token ids in place of text.
 
 use crate::layout::Layout;
-use crate::ring::{Ring, VOCABULARY_SIZE};
+use crate::ring::{Ring, StepTimes, VOCABULARY_SIZE};
 use crate::stage::BusyTimes;
 use anyhow::{Result, bail};
 use layerpool_testbed::bench::Scenario;
@@ -21,6 +21,7 @@ pub struct RunResult {
     pub busy_times: Vec<BusyTimes>,
     pub seconds: f64,
     pub traffic: TrafficTotals,
+    pub step_times: StepTimes,
     /// The most prompt rows that a stage has held.
     pub peak_buffered_rows: u64,
 }
@@ -83,6 +84,7 @@ impl<'a> Clients<'a> {
         RunResult {
             records,
             traffic: self.ring.traffic,
+            step_times: self.ring.step_times,
             peak_buffered_rows: self.ring.peak_buffered_rows,
             busy_fractions: busy_times.iter().map(|times| times.compute_total() / seconds).collect(),
             busy_times,
@@ -109,7 +111,7 @@ pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> R
     let (schedule, mut clients) = (draw_schedule(layout, options, seed), Clients::new(layout, seed));
     clients.run_turns(&schedule.history_turns)?;
     clients.ring.take_busy_times();
-    clients.ring.traffic = TrafficTotals::default();
+    (clients.ring.traffic, clients.ring.step_times) = Default::default();
     let (mut turns, mut records) = (TurnQueue::new(schedule), Vec::new());
     while records.len() < request_count {
         while clients.open_requests.len() < user_count {
