@@ -56,21 +56,7 @@ impl<'a, 'b> Capacity<'a, 'b> {
             let is_pinned = |key| self.context.is_pinned(host.id, key);
             compute_prefix_sums((0..layer_count).map(|layer| self.context.sum_layer_disk_bytes(layer, is_pinned)))
         });
-        let can_extend = |start: usize, end: usize| {
-            end < layer_count
-                && host.allowed_layers.as_ref().is_none_or(|is_allowed| is_allowed[end])
-                && self.get_stage_bytes(start..end + 1) <= host.memory_bytes
-                && disk_sums.as_ref().is_none_or(|sums| sums[end + 1] - sums[start] <= host.disk_bytes)
-        };
-        let mut end = 0;
-        let find_end = |start: usize| {
-            end = end.max(start);
-            while can_extend(start, end) {
-                end += 1;
-            }
-            end
-        };
-        (0..layer_count).map(find_end).collect()
+        host.list_range_ends(self.overhead_bytes, &self.memory_sums, disk_sums.as_deref())
     }
 
     /// The layers of mean size that the host can hold.
@@ -107,6 +93,28 @@ impl<'a, 'b> Capacity<'a, 'b> {
             .map(|link| self.cost_model.compute_hop_cost(link, false).get_seconds(0.0));
         let layer_count = self.estimate_layer_count(host).max(1) as f64;
         (load.get_residence_seconds(0.0), hop_seconds.iter().sum::<f64>() / layer_count)
+    }
+}
+
+impl Host<'_> {
+    /// `Capacity::list_range_ends` for these running sums over the layers. Without `disk_sums`, the disk holds any range.
+    pub fn list_range_ends(&self, overhead_bytes: u64, memory_sums: &[u64], disk_sums: Option<&[u64]>) -> Vec<usize> {
+        let layer_count = memory_sums.len() - 1;
+        let can_extend = |start: usize, end: usize| {
+            end < layer_count
+                && self.allowed_layers.as_ref().is_none_or(|is_allowed| is_allowed[end])
+                && overhead_bytes + memory_sums[end + 1] - memory_sums[start] <= self.memory_bytes
+                && disk_sums.is_none_or(|sums| sums[end + 1] - sums[start] <= self.disk_bytes)
+        };
+        let mut end = 0;
+        let find_end = |start: usize| {
+            end = end.max(start);
+            while can_extend(start, end) {
+                end += 1;
+            }
+            end
+        };
+        (0..layer_count).map(find_end).collect()
     }
 }
 

@@ -252,15 +252,21 @@ impl<'a> Context<'a> {
             || self.assigned_slices.get(&id).is_some_and(|slices| slices.contains(&(key, share)))
     }
 
-    /// The shards that each node of `layouts` must fetch, and the bytes of its share.
+    /// The share of a node that is a member of a current chain's group.
+    pub fn find_current_share(&self, id: NodeId) -> Option<Share> {
+        self.assigned_slices.get(&id)?.first().map(|&(_, share)| share)
+    }
+
+    /// The shards that the node of `stage` must fetch, and the bytes of its share.
+    pub fn list_missing_shares(&self, stage: &Stage) -> impl Iterator<Item = (ShardKey, u64)> {
+        let parts = stage.list_shard_shares(self.layer_count as u32);
+        let missing = parts.filter(|&(key, share)| !self.has_share(stage.node, key, share));
+        missing.map(|(key, share)| (key, get_share_disk_bytes(&self.workload.profile, key, share)))
+    }
+
     fn list_missing_shards(&self, layouts: &[ChainLayout]) -> Vec<(NodeId, ShardKey, u64)> {
-        let stages = layouts.iter().flat_map(|layout| &layout.stages);
-        let parts =
-            stages.flat_map(|stage| stage.list_shard_shares(self.layer_count as u32).map(|part| (stage.node, part)));
-        let missing = parts.filter(|&(node, (key, share))| !self.has_share(node, key, share));
-        missing
-            .map(|(node, (key, share))| (node, key, get_share_disk_bytes(&self.workload.profile, key, share)))
-            .collect()
+        let list_entries = |stage| self.list_missing_shares(stage).map(move |(key, bytes)| (stage.node, key, bytes));
+        layouts.iter().flat_map(|layout| &layout.stages).flat_map(list_entries).collect()
     }
 
     pub fn sum_missing_bytes(&self, layouts: &[ChainLayout]) -> u64 {

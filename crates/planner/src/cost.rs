@@ -4,12 +4,18 @@
 //! token's share of the prompts. At a given arrival rate a server's residence time depends on its own load only,
 //! which lets the search minimize the cycle by dynamic programming. `journal/cost-model.md` has the validation.
 
-use crate::{Pool, Traffic, Workload, links::Links, pass_time::Batch};
+use crate::{
+    Pool, Traffic, Workload,
+    exchange::GroupLinks,
+    links::Links,
+    pass_time::{Batch, combine_members},
+};
 use layerpool_types::{
-    ChainLoad, ChunkCost, ComputeSpeed, LinkEstimate, ModelProfile, NodeId, ShardProfile, Stage,
-    TYPICAL_PROMPT_TIME_SHARE, list_group_speeds, list_groups,
+    ChainLoad, ChunkCost, ComputeSpeed, EXCHANGE_SECONDS_PER_VALUE, LinkEstimate, ModelProfile, NodeId,
+    PACKED_SUM_FRACTION, ShardProfile, Share, Stage, TYPICAL_PROMPT_TIME_SHARE, list_groups,
 };
 use std::{
+    borrow::Cow,
     iter::Sum,
     ops::{Add, Sub},
 };
@@ -26,8 +32,6 @@ const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 pub(crate) const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
 const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
-/// The size of a member's packed sums, as a fraction of the activations of the same rows.
-const PACKED_SUM_FRACTION: f64 = 0.4;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
@@ -66,6 +70,10 @@ pub(crate) struct Load {
     pub own_prompt_seconds: f64,
     /// The part of `prompt_seconds` for chunks that other stages can work beside.
     pub parallel_seconds: f64,
+    /// In a group, the time that a decode row waits for its exchanges.
+    pub exchange_seconds: f64,
+    /// In a group, the time of a member's link for the sums of a token's share of the prompts.
+    pub prompt_link_seconds: f64,
     /// The node's share of the layers.
     pub layer_fraction: f64,
     /// Equal for all layers, and so not summed: the rows that join a decode batch at a fully loaded node.
@@ -105,6 +113,8 @@ impl Load {
             * (1.0 + compute_queue_factor(row_busy_fraction))
             / 2.0
             + prompt_stretch * (serial_seconds + self.layer_fraction * (self.parallel_seconds + queue_seconds))
+            + self.exchange_seconds
+            + self.prompt_link_seconds
     }
 
     /// The share of a decode row's time at this node that a token has to wait. An accepted draft follows its predecessor
@@ -131,6 +141,8 @@ impl Load {
             prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
             own_prompt_seconds: operation(self.own_prompt_seconds, other.own_prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
+            exchange_seconds: operation(self.exchange_seconds, other.exchange_seconds),
+            prompt_link_seconds: operation(self.prompt_link_seconds, other.prompt_link_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
             joining_row_count: self.joining_row_count.max(other.joining_row_count),
             draft_acceptance: self.draft_acceptance.max(other.draft_acceptance),
@@ -276,17 +288,62 @@ impl<'a> CostModel<'a> {
 
     /// The load of one layer. That of the last layer includes the output head, which prompts do not pass.
     pub fn compute_layer_load(&self, speed: &ComputeSpeed, layer: usize) -> Load {
-        let load = self.compute_shard_load(speed, &self.profile.layers[layer], self.traffic.prompt_ratio);
+        self.sum_shard_loads(speed, layer, &self.profile.layers[layer], || Cow::Borrowed(&self.profile.head))
+    }
+
+    /// The load of one layer on a group of `members`, each of which has a speed and a share.
+    pub fn compute_group_load(&self, members: &[(ComputeSpeed, Share)], links: GroupLinks, layer: usize) -> Load {
+        let shard = combine_members(members, |share| self.profile.select_layer_share(layer as u32, share));
+        let get_head = || Cow::Owned(combine_members(members, |share| self.profile.select_head_share(share)));
+        let layer_overhead_nanoseconds =
+            members.iter().map(|(speed, _)| speed.layer_overhead_nanoseconds).max().unwrap_or(0);
+        let mut load =
+            self.sum_shard_loads(&ComputeSpeed { layer_overhead_nanoseconds, ..members[0].0 }, layer, &shard, get_head);
+        let value_count = (self.profile.activation_bytes_per_token / size_of::<f32>() as u64) as f64;
+        let sum_seconds = 2.0 * value_count * EXCHANGE_SECONDS_PER_VALUE;
+        load.row_seconds += sum_seconds;
+        load.prompt_seconds += self.traffic.prompt_ratio * sum_seconds;
+        // A decode row goes to every peer. A prompt row's parts go to their reducers, and come back.
+        let (peer_count, row_seconds) = ((members.len() - 1) as f64, PACKED_SUM_FRACTION * links.row_seconds);
+        load.exchange_seconds = 2.0 * (links.delay_seconds + peer_count * row_seconds);
+        load.prompt_link_seconds =
+            2.0 * self.traffic.prompt_ratio * 2.0 * peer_count / (peer_count + 1.0) * row_seconds;
+        load
+    }
+
+    /// The hops on which works reach the further members of a group. A decode work goes to all of them at once.
+    pub fn list_inner_hops(&self, links: GroupLinks) -> Vec<HopCost> {
+        let build_hop = |index| {
+            let delay_seconds = if index == 1 { links.delay_seconds } else { 0.0 };
+            self.add_prompts(
+                HopCost { delay_seconds, transfer_seconds: links.row_seconds, parallel_seconds: 0.0 },
+                false,
+            )
+        };
+        (1..links.member_count).map(build_hop).collect()
+    }
+
+    fn sum_shard_loads(
+        &self,
+        speed: &ComputeSpeed,
+        layer: usize,
+        shard: &ShardProfile,
+        get_head: impl Fn() -> Cow<'a, ShardProfile>,
+    ) -> Load {
+        let load = self.compute_shard_load(speed, shard, self.traffic.prompt_ratio);
         let load = Load { layer_fraction: 1.0 / self.profile.layers.len() as f64, ..load };
         match layer + 1 == self.profile.layers.len() {
-            true => load + self.compute_shard_load(speed, &self.profile.head, 0.0),
+            true => load + self.compute_shard_load(speed, &get_head(), 0.0),
             false => load,
         }
     }
 
     /// The cost of sending activations over `link`, or only the sampled token if `is_return`.
     pub fn compute_hop_cost(&self, link: LinkEstimate, is_return: bool) -> HopCost {
-        let cost = HopCost::from_link(self.profile, link, is_return);
+        self.add_prompts(HopCost::from_link(self.profile, link, is_return), is_return)
+    }
+
+    fn add_prompts(&self, cost: HopCost, is_return: bool) -> HopCost {
         let prompt_seconds = if is_return { 0.0 } else { self.traffic.prompt_ratio * cost.transfer_seconds };
         HopCost {
             transfer_seconds: cost.transfer_seconds + prompt_seconds,
@@ -301,43 +358,25 @@ impl<'a> CostModel<'a> {
 
     fn build_cycle(&self, pool: &Pool, links: &Links, stages: &[Stage]) -> Option<Cycle> {
         let mut cycle = Cycle::default();
-        let speeds = list_group_speeds(stages, |stage| pool.nodes.get(&stage.node)?.speed)?;
-        for (members, (_, speed)) in list_groups(stages).zip(speeds) {
-            let loads = members[0].get_layers().map(|layer| self.compute_layer_load(&speed, layer as usize));
-            cycle.add_stage(members[0].node, loads.sum());
-            if members.len() > 1 {
-                cycle.add_hop(self.compute_exchange_cost(links, members)?);
-            }
-        }
-        for (index, stage) in stages.iter().enumerate() {
-            let next_node = stages[(index + 1) % stages.len()].node;
-            if next_node != stage.node {
-                let link = links.estimate_hop((stage.node, next_node))?;
-                cycle.add_hop(self.compute_hop_cost(link, index + 1 == stages.len()));
+        let mut end_index = 0;
+        for members in list_groups(stages) {
+            let get_speed = |stage: &Stage| Some((pool.nodes.get(&stage.node)?.speed?, stage.share));
+            let speeds: Vec<_> = members.iter().map(get_speed).collect::<Option<_>>()?;
+            let ids = Vec::from_iter(members.iter().map(|member| member.node));
+            let group_links = GroupLinks::estimate(self.profile, links, &ids)?;
+            let compute_load = |layer: u32| match speeds[..] {
+                [(speed, _)] => self.compute_layer_load(&speed, layer as usize),
+                _ => self.compute_group_load(&speeds, group_links, layer as usize),
+            };
+            cycle.add_stage(ids[0], members[0].get_layers().map(compute_load).sum());
+            cycle.hops.extend(self.list_inner_hops(group_links));
+            end_index += members.len();
+            let hop = (stages[end_index - 1].node, stages[end_index % stages.len()].node);
+            if hop.0 != hop.1 {
+                cycle.add_hop(self.compute_hop_cost(links.estimate_hop(hop)?, end_index == stages.len()));
             }
         }
         (!stages.is_empty()).then_some(cycle)
-    }
-
-    /// Each exchange waits for the slowest of the links between `members`.
-    fn compute_exchange_cost(&self, links: &Links, members: &[Stage]) -> Option<HopCost> {
-        let (mut delay_seconds, mut row_seconds) = (0.0f64, 0.0f64);
-        for (from, to) in members.iter().flat_map(|from| members.iter().map(move |to| (from.node, to.node))) {
-            if from != to {
-                let cost = HopCost::from_link(self.profile, links.estimate_hop((from, to))?, false);
-                delay_seconds = delay_seconds.max(cost.delay_seconds);
-                row_seconds = row_seconds.max(PACKED_SUM_FRACTION * cost.transfer_seconds);
-            }
-        }
-        let (exchange_count, peer_count) = (f64::from(2 * members[0].layer_count), (members.len() - 1) as f64);
-        // A decode row goes to every peer. A prompt row's parts go to their reducers, and come back.
-        let prompt_row_count = self.traffic.prompt_ratio * 2.0 * peer_count / (peer_count + 1.0);
-        let prompt_seconds = exchange_count * prompt_row_count * row_seconds;
-        Some(HopCost {
-            delay_seconds: exchange_count * delay_seconds * (1.0 - self.traffic.draft_acceptance),
-            transfer_seconds: exchange_count * peer_count * row_seconds + prompt_seconds,
-            parallel_seconds: self.parallel_fraction * prompt_seconds,
-        })
     }
 
     fn compute_shard_load(&self, speed: &ComputeSpeed, shard: &ShardProfile, prompt_ratio: f64) -> Load {
@@ -368,6 +407,8 @@ impl<'a> CostModel<'a> {
             prompt_seconds,
             own_prompt_seconds: prompt_seconds / f64::from(self.session_count.max(2) - 1),
             parallel_seconds: self.parallel_fraction * prompt_seconds,
+            exchange_seconds: 0.0,
+            prompt_link_seconds: 0.0,
             layer_fraction: 0.0,
             joining_row_count: self.decode.row_count - 1.0,
             draft_acceptance: self.traffic.draft_acceptance,

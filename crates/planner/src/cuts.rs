@@ -1,13 +1,15 @@
-//! The best subset and cuts for a given order of hosts, by dynamic programming.
+//! The best subset, groups and cuts for a given order of hosts, by dynamic programming.
 
 use crate::{
     ChainLayout,
     capacity::{Capacity, compute_prefix_sums},
     context::Host,
     cost::{Cycle, HopCost, Load},
+    groups::{Groups, MAX_MEMBER_COUNT},
     search::SearchOptions,
 };
-use std::ops::Range;
+use layerpool_types::Share;
+use std::{borrow::Cow, cell::Cell, ops::Range, rc::Rc, slice::from_ref};
 
 /// Up to this many hosts, the search can try every order, and gets the steps that tight memory saves. With more, those
 /// steps would triple its time.
@@ -20,8 +22,8 @@ const HOP_PENALTY_SURCHARGE: f64 = 0.5;
 /// Exceeds the cost of any overloaded server, but is finite, so that an order with fewer unusable hops is better.
 const UNUSABLE_HOP_SURCHARGE: f64 = 1e9;
 
-/// Layers on the host with this index.
-pub(crate) type Span = (usize, Range<usize>);
+/// Layers on the members of a table.
+pub(crate) type Span = (Rc<StageTable>, Range<usize>);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Solution {
@@ -31,11 +33,39 @@ pub(crate) struct Solution {
     pub objective: f64,
 }
 
-/// The running sums over the layers for one host.
-struct HostTable {
-    load_sums: Vec<Load>,
-    movement_sums: Vec<f64>,
-    stage_surcharge: f64,
+/// The running sums over the layers for one host, or for one group with fixed shares.
+#[derive(Debug)]
+pub(crate) struct StageTable {
+    /// The indexes of the hosts, with their shares.
+    pub members: Vec<(usize, Share)>,
+    /// For each first layer, the end of the longest range that fits.
+    pub range_ends: Vec<usize>,
+    pub load_sums: Vec<Load>,
+    pub movement_sums: Vec<f64>,
+    /// The hops on which a work reaches the further members.
+    pub inner_hops: Vec<HopCost>,
+    pub surcharge: f64,
+}
+
+impl StageTable {
+    /// `hop_penalty` is the sum over the hops between `members`.
+    pub fn compute_surcharge(members: &[&Host], hop_penalty: f64) -> f64 {
+        let node_penalty: f64 = members.iter().map(|host| host.penalty).sum();
+        STAGE_SURCHARGE + NODE_PENALTY_SURCHARGE * node_penalty + HOP_PENALTY_SURCHARGE * hop_penalty
+    }
+
+    pub fn get_first_host(&self) -> usize {
+        self.members[0].0
+    }
+
+    fn get_last_host(&self) -> usize {
+        self.members[self.members.len() - 1].0
+    }
+
+    #[inline]
+    fn get_load(&self, layers: Range<usize>) -> Load {
+        self.load_sums[layers.end] - self.load_sums[layers.start]
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,9 +79,12 @@ struct HopEntry {
 pub(crate) struct Problem<'a, 'b> {
     pub capacity: &'b Capacity<'a, 'b>,
     pub hosts: &'b [Host<'a>],
-    /// For each host, `Capacity::list_range_ends`.
-    pub range_ends: Vec<Vec<usize>>,
-    tables: Vec<HostTable>,
+    /// For each host alone.
+    pub tables: Vec<Rc<StageTable>>,
+    /// With these, hosts that are consecutive in an order may form a group.
+    pub groups: Option<Groups<'a, 'b>>,
+    /// The ranges and hops that `solve_order` has evaluated.
+    step_count: Cell<usize>,
     /// Indexed by `from * hosts.len() + to`.
     hops: Vec<HopEntry>,
 }
@@ -66,19 +99,21 @@ impl<'a, 'b> Problem<'a, 'b> {
         if max_lengths.sum::<usize>() < context.layer_count {
             return None;
         }
-        let build_table = |host: &Host| {
-            let byte_surcharge = options.movement_surcharge / capacity.model_disk_bytes.max(1) as f64
-                + options.download_surcharge * 8.0 / host.node.estimate_download_rate();
+        let build_table = |((index, host), range_ends): ((usize, &Host), _)| {
+            let byte_surcharge = options.compute_byte_surcharge(capacity, host);
             let get_movement = |layer| {
                 byte_surcharge * context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key)) as f64
             };
-            HostTable {
+            Rc::new(StageTable {
+                members: vec![(index, Share::WHOLE)],
+                range_ends,
                 load_sums: compute_prefix_sums(
                     (0..context.layer_count).map(|layer| cost_model.compute_layer_load(&host.speed, layer)),
                 ),
                 movement_sums: compute_prefix_sums((0..context.layer_count).map(get_movement)),
-                stage_surcharge: STAGE_SURCHARGE + NODE_PENALTY_SURCHARGE * host.penalty,
-            }
+                inner_hops: Vec::new(),
+                surcharge: StageTable::compute_surcharge(&[host], 0.0),
+            })
         };
         let build_hop = |from: &Host, to: &Host| match context.get_usable_hop((from.id, to.id)) {
             _ if from.id == to.id => HopEntry::default(),
@@ -92,16 +127,22 @@ impl<'a, 'b> Problem<'a, 'b> {
         Some(Self {
             capacity,
             hosts,
-            range_ends,
-            tables: hosts.iter().map(build_table).collect(),
+            tables: hosts.iter().enumerate().zip(range_ends).map(build_table).collect(),
+            groups: None,
+            step_count: Cell::new(0),
             hops: hosts.iter().flat_map(|from| hosts.iter().map(|to| build_hop(from, to))).collect(),
         })
     }
 
-    /// An upper bound on the steps of one `solve_order`.
+    /// The steps of all calls of `solve_order` so far.
+    pub fn count_steps(&self) -> usize {
+        self.step_count.get() + self.groups.as_ref().map_or(0, |groups| groups.step_count.get())
+    }
+
+    /// An upper bound on the steps of one `solve_order` without groups.
     pub fn estimate_step_count(&self) -> usize {
         let layer_count = self.capacity.context.layer_count;
-        let list_lengths = |host: usize| self.range_ends[host].iter().zip(0..).map(|(end, start)| end - start);
+        let list_lengths = |host: usize| self.tables[host].range_ends.iter().zip(0..).map(|(end, start)| end - start);
         let hosts = 0..self.hosts.len();
         let total_length: usize = hosts.clone().filter_map(|host| list_lengths(host).max()).sum();
         // A cut can move only by the layers that the hosts have room for beyond the model.
@@ -121,21 +162,22 @@ impl<'a, 'b> Problem<'a, 'b> {
         let other_session_count = f64::from(self.capacity.get_slot_count() - 1);
         let (arrival_rate, cycle_seconds) = match reference {
             Some(reference) => (other_session_count / reference.cycle_seconds, reference.cycle_seconds),
-            None => (0.0, self.get_load(&(*order.first()?, 0..layer_count)).get_residence_seconds(0.0)),
+            None => (0.0, self.tables[*order.first()?].get_load(0..layer_count).get_residence_seconds(0.0)),
         };
-        let first_completable = self.list_first_completable_layers(order)?;
+        let choices = self.list_choices(order);
+        let first_completable = self.list_first_completable_layers(&choices)?;
 
-        // `costs[position][end]` is the least cost of the layers before `end` with the last stage on `order[position]`.
-        // `starts` has that stage's first layer, and `previous[position][start]` the position before it.
+        // `costs[position][end]` is the least cost of the layers before `end` with the last stage ending on `order[position]`.
+        // `stages` has that stage's first layer and table, and `previous[position][start]` the position before its first.
         let width = layer_count + 1;
         let mut costs = vec![f64::INFINITY; order.len() * width];
-        let mut starts = vec![0; order.len() * width];
+        let mut stages = vec![(0, &self.tables[0]); order.len() * width];
         let mut previous = vec![0; order.len() * width];
         let mut entry_costs = vec![f64::INFINITY; width];
-        // The furthest layer at which the hosts before `position` can end, unless that is the model's end.
-        let mut last_start = 0;
+        // The furthest layer at which the hosts before each position can end, unless that is the model's end.
+        let (mut last_starts, mut step_count) = (vec![0; order.len() + 1], 0);
         for (position, &host) in order.iter().enumerate() {
-            let (table, row) = (&self.tables[host], position * width);
+            let (row, last_start) = (position * width, last_starts[position]);
             let first_start = first_completable[position].max(1);
             entry_costs[..=last_start].fill(f64::INFINITY);
             if position == 0 || !is_first_fixed {
@@ -151,35 +193,52 @@ impl<'a, 'b> Problem<'a, 'b> {
                     }
                 }
             }
-            for start in (first_completable[position]..last_start + 1).filter(|&start| entry_costs[start].is_finite()) {
-                let base = entry_costs[start] + (table.stage_surcharge - table.movement_sums[start]) * cycle_seconds;
-                for end in (start + 1).max(first_completable[position + 1])..=self.range_ends[host][start] {
-                    let residence_seconds = self.get_load(&(host, start..end)).get_residence_seconds(arrival_rate);
-                    let cost = base + residence_seconds + table.movement_sums[end] * cycle_seconds;
-                    if cost < costs[row + end] {
-                        (costs[row + end], starts[row + end]) = (cost, start);
+            step_count += position * (last_start + 1).saturating_sub(first_start) / 8 + width;
+            let starts = first_completable[position]..last_start + 1;
+            for tables in choices[position].chunk_by(|a, b| a.members.len() == b.members.len()) {
+                let next_position = position + tables[0].members.len();
+                let inner_seconds: f64 = tables[0].inner_hops.iter().map(|hop| hop.get_seconds(arrival_rate)).sum();
+                let last_row = (next_position - 1) * width;
+                for start in starts.clone().filter(|&start| entry_costs[start].is_finite()) {
+                    let mut first_end = (start + 1).max(first_completable[next_position]);
+                    // Each range takes the fastest shares that hold it.
+                    for table in tables {
+                        let surcharge = table.surcharge - table.movement_sums[start];
+                        let base = entry_costs[start] + inner_seconds + surcharge * cycle_seconds;
+                        let ends = first_end..table.range_ends[start] + 1;
+                        (first_end, step_count) = (first_end.max(ends.end), step_count + ends.len() + 1);
+                        for end in ends {
+                            let residence_seconds = table.get_load(start..end).get_residence_seconds(arrival_rate);
+                            let cost = base + residence_seconds + table.movement_sums[end] * cycle_seconds;
+                            if cost < costs[last_row + end] {
+                                (costs[last_row + end], stages[last_row + end]) = (cost, (start, table));
+                            }
+                        }
                     }
                 }
+                let ends = tables.iter().map(|table| table.range_ends[last_start].min(layer_count - 1));
+                last_starts[next_position] = ends.fold(last_starts[next_position], usize::max);
             }
-            last_start = self.range_ends[host][last_start].min(layer_count - 1);
         }
+        self.step_count.set(self.step_count.get() + step_count);
 
         let trace_spans = |mut position: usize| {
             let (mut spans, mut end) = (Vec::new(), layer_count);
             while end > 0 {
-                let start = starts[position * width + end];
-                spans.push((order[position], start..end));
-                (position, end) = (previous[position * width + start], start);
+                let (start, table) = stages[position * width + end];
+                spans.push((table.clone(), start..end));
+                (position, end) = (previous[(position + 1 - table.members.len()) * width + start], start);
             }
             spans.reverse();
             spans
         };
         let close_cycle = |position: usize| {
             let spans = trace_spans(position);
-            let hop = self.get_hop(order[position], spans[0].0);
+            let first_host = spans[0].0.get_first_host();
+            let hop = self.get_hop(order[position], first_host);
             let return_cost = hop.token_return.get_seconds(arrival_rate) + hop.surcharge * cycle_seconds;
             (
-                costs[position * width + layer_count] - self.estimate_return_seconds(spans[0].0, order) + return_cost,
+                costs[position * width + layer_count] - self.estimate_return_seconds(first_host, order) + return_cost,
                 spans,
             )
         };
@@ -190,19 +249,38 @@ impl<'a, 'b> Problem<'a, 'b> {
 
     /// `None` if the solution needs an unusable hop.
     pub fn build_layout(&self, solution: &Solution) -> Option<ChainLayout> {
-        let ranges = solution.spans.iter();
-        let ranges = ranges.map(|(host, layers)| (self.hosts[*host].id, layers.start as u32..layers.end as u32));
-        let layout = self.capacity.context.build_layout(self.capacity.get_slot_count(), ranges);
+        let members = solution.spans.iter().flat_map(|(table, layers)| {
+            let layers = layers.start as u32..layers.end as u32;
+            table.members.iter().map(move |&(host, share)| (self.hosts[host].id, layers.clone(), share))
+        });
+        let layout = self.capacity.context.build_group_layout(self.capacity.get_slot_count(), members);
         let is_usable = crate::list_hops(&layout.stages).all(|hop| self.capacity.context.get_usable_hop(hop).is_some());
         is_usable.then_some(layout)
     }
 
+    /// For each position, the tables of the stages that can begin there, by ascending member count.
+    fn list_choices(&self, order: &[usize]) -> Vec<Cow<'_, [Rc<StageTable>]>> {
+        let list_tables = |position: usize| {
+            let mut tables = Cow::Borrowed(from_ref(&self.tables[order[position]]));
+            if let Some(groups) = &self.groups {
+                for end in position + 2..=order.len().min(position + MAX_MEMBER_COUNT) {
+                    tables.to_mut().extend_from_slice(&groups.list_tables(&order[position..end]));
+                }
+            }
+            tables
+        };
+        (0..order.len()).map(list_tables).collect()
+    }
+
     /// For each position, the first layer from which the hosts from there on can finish the model. `None` if the
     /// whole order cannot. This confines the program to few states when memory is tight.
-    fn list_first_completable_layers(&self, order: &[usize]) -> Option<Vec<usize>> {
-        let mut layers = vec![self.capacity.context.layer_count; order.len() + 1];
-        for (position, &host) in order.iter().enumerate().rev() {
-            layers[position] = self.range_ends[host].partition_point(|&end| end < layers[position + 1]);
+    fn list_first_completable_layers(&self, choices: &[Cow<[Rc<StageTable>]>]) -> Option<Vec<usize>> {
+        let mut layers = vec![self.capacity.context.layer_count; choices.len() + 1];
+        for (position, tables) in choices.iter().enumerate().rev() {
+            let find_first_layer = |table: &Rc<StageTable>| {
+                table.range_ends.partition_point(|&end| end < layers[position + table.members.len()])
+            };
+            layers[position] = tables.iter().map(find_first_layer).min()?;
         }
         (layers[0] == 0).then_some(layers)
     }
@@ -216,20 +294,16 @@ impl<'a, 'b> Problem<'a, 'b> {
     fn evaluate_spans(&self, spans: Vec<Span>) -> Solution {
         let mut cycle = Cycle::default();
         let mut surcharge = 0.0;
-        for (index, span @ (host, layers)) in spans.iter().enumerate() {
-            let (table, hop) = (&self.tables[*host], self.get_hop(*host, spans[(index + 1) % spans.len()].0));
-            cycle.add_stage(self.hosts[*host].id, self.get_load(span));
+        for (index, (table, layers)) in spans.iter().enumerate() {
+            let hop = self.get_hop(table.get_last_host(), spans[(index + 1) % spans.len()].0.get_first_host());
+            cycle.add_stage(self.hosts[table.get_first_host()].id, table.get_load(layers.clone()));
+            table.inner_hops.iter().for_each(|&hop| cycle.add_hop(hop));
             cycle.add_hop(if index + 1 == spans.len() { hop.token_return } else { hop.forward });
             let movement = table.movement_sums[layers.end] - table.movement_sums[layers.start];
-            surcharge += table.stage_surcharge + movement + hop.surcharge;
+            surcharge += table.surcharge + movement + hop.surcharge;
         }
         let cycle_seconds = cycle.solve_seconds(self.capacity.get_slot_count());
         Solution { spans, cycle_seconds, objective: cycle_seconds * (1.0 + surcharge) }
-    }
-
-    #[inline]
-    fn get_load(&self, (host, layers): &Span) -> Load {
-        self.tables[*host].load_sums[layers.end] - self.tables[*host].load_sums[layers.start]
     }
 
     fn get_hop(&self, from: usize, to: usize) -> &HopEntry {

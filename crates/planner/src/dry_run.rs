@@ -71,7 +71,8 @@ impl Pool {
             };
             (build_node_id(index), node)
         };
-        Self { nodes: fleet.machines.iter().enumerate().map(build_node).collect(), ..Self::default() }
+        let nodes = fleet.machines.iter().enumerate().map(build_node).collect();
+        Self { nodes, allows_groups: crate::inputs::is_group_search_enabled(), ..Self::default() }
     }
 
     /// Gives the model's file to the node `id`.

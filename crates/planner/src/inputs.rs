@@ -119,12 +119,20 @@ pub struct Pool {
     pub equivalent_models: BTreeSet<ContentHash>,
     /// The draft model that is selected with the workload.
     pub draft: Option<DraftModel>,
+    /// Whether the search may form groups, which make one chat up to three times as fast on a LAN. It is off until the
+    /// fault tests pass with them. See `journal/group-planning.md`.
+    pub allows_groups: bool,
+}
+
+/// The default of `Pool::allows_groups`.
+pub(crate) fn is_group_search_enabled() -> bool {
+    std::env::var_os("LAYERPOOL_GROUPS").is_some()
 }
 
 impl Pool {
     /// A pool of measured nodes, with the known errors of their measurements corrected.
     pub fn from_measurements(nodes: BTreeMap<NodeId, PoolNode>, hops: BTreeMap<Hop, HopMeasurement>) -> Self {
-        let mut pool = Self { nodes, hops, ..Self::default() };
+        let mut pool = Self { nodes, hops, allows_groups: is_group_search_enabled(), ..Self::default() };
         pool.correct_access_links();
         pool.average_similar_speeds();
         pool

@@ -2,7 +2,8 @@
 //! clock.
 //!
 //! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas`,
-//! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
+//! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset, the `groups` and the layer ranges;
+//! `cost`
 //! predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
 
 mod added_models;
@@ -16,11 +17,13 @@ mod demand;
 mod disk;
 mod drafters;
 mod dry_run;
+mod exchange;
 #[cfg(test)]
 mod exhaustive;
 mod explain;
 mod first_token;
 mod forced;
+mod groups;
 mod improvement;
 mod inputs;
 mod links;

@@ -1,6 +1,6 @@
 //! The time that one batch takes in one layer, on all threads of a node.
 
-use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
+use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile, Share};
 use std::ops::Range;
 
 /// `positions` has the rows of each session in the batch.
@@ -18,6 +18,39 @@ pub fn estimate_layer_seconds(
         row_count += rows.len() as u32;
     }
     attention_seconds + Batch::new(profile, row_count).compute_matrix_seconds(speed, shard)
+}
+
+/// A shard that takes the first of `members` as long as their parts of one shard take the group. Every block waits for
+/// its slowest member, so each cost is that of the member that needs longest for it.
+pub(crate) fn combine_members(
+    members: &[(ComputeSpeed, Share)],
+    select_part: impl Fn(Share) -> ShardProfile,
+) -> ShardProfile {
+    let (first_speed, mut combined) = (members[0].0, ShardProfile::default());
+    for (speed, share) in members {
+        let part = select_part(*share);
+        let [read, matrix, attention] = [
+            (first_speed.read_bytes_per_second, speed.read_bytes_per_second),
+            (first_speed.matrix_operations_per_second, speed.matrix_operations_per_second),
+            (first_speed.attention_operations_per_second, speed.attention_operations_per_second),
+        ]
+        .map(|(first_rate, rate)| first_rate.max(1) as f64 / rate.max(1) as f64);
+        let selection = &mut combined.selection;
+        selection.max_position_count = selection.max_position_count.max(part.selection.max_position_count);
+        for (maximum, cost, time_ratio) in [
+            (&mut combined.shared_read_bytes, part.shared_read_bytes, read),
+            (&mut combined.expert_bytes, part.expert_bytes, read),
+            (&mut combined.kv_bytes_per_token, part.kv_bytes_per_token, read),
+            (&mut combined.snapshot_bytes, part.snapshot_bytes, read),
+            (&mut selection.bytes_per_position, part.selection.bytes_per_position, read),
+            (&mut combined.matrix_operations, part.matrix_operations, matrix),
+            (&mut combined.attention_operations, part.attention_operations, attention),
+            (&mut selection.operations_per_position, part.selection.operations_per_position, attention),
+        ] {
+            *maximum = (*maximum).max((cost as f64 * time_ratio) as u64);
+        }
+    }
+    combined
 }
 
 #[derive(Clone, Copy)]

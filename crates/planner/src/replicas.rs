@@ -4,7 +4,7 @@ use crate::{
     ChainLayout,
     capacity::Capacity,
     context::{Context, Host, list_nodes},
-    search::{SearchOptions, search_chain, shortlist_hosts},
+    search::{SearchOptions, search_chain, search_chain_with_groups, shortlist_hosts},
 };
 use layerpool_types::NodeId;
 use std::collections::{BTreeSet, VecDeque};
@@ -15,6 +15,8 @@ pub(crate) const MIN_REPLICA_SLOT_COUNT: u32 = 4;
 pub(crate) const SPARE_PERCENT: usize = 15;
 /// More chains must be this much faster than fewer.
 const MIN_REPLICA_GAIN: f64 = 1.05;
+/// A chain with groups must be this much faster than one without, since its prediction has larger errors.
+const MIN_GROUP_GAIN: f64 = 1.15;
 /// Spares that are offered to each chain of a plan with several.
 const OFFERED_SPARE_COUNT: usize = 6;
 /// A shorter transfer does not affect the choice of nodes.
@@ -81,11 +83,15 @@ pub(crate) fn search_single_chain<'a>(
 ) -> Option<ChainLayout> {
     let capacity = Capacity::new(context, slot_count);
     let hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
-    search_chain(
-        &capacity,
-        &hosts,
-        SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget },
-    )
+    let options =
+        SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget };
+    let plain = search_chain(&capacity, &hosts, options)?;
+    let grouped = context.pool.allows_groups.then(|| search_chain_with_groups(&capacity, &hosts, options, &plain));
+    let is_worthwhile = |grouped: &ChainLayout| {
+        let [grouped, plain] = [grouped, &plain].map(std::slice::from_ref);
+        context.sum_throughput(grouped) >= MIN_GROUP_GAIN * context.sum_throughput(plain)
+    };
+    Some(grouped.flatten().filter(is_worthwhile).unwrap_or(plain))
 }
 
 /// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.

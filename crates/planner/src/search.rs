@@ -5,6 +5,7 @@ use crate::{
     capacity::Capacity,
     context::Host,
     cuts::{Problem, Solution},
+    groups::Groups,
 };
 use layerpool_types::ShardKey;
 
@@ -21,6 +22,8 @@ const RESTART_COUNT: usize = 6;
 const STEPS_PER_SAMPLE: usize = 1_400;
 /// Where the budget cannot cover all orders, sampling ends once this many have held the model.
 const MAX_SAMPLED_ORDER_COUNT: usize = 1200;
+/// A step that `Problem::count_steps` counts takes as long as this many of the budget, which are upper bounds.
+const STEPS_PER_GROUP_STEP: usize = 12;
 const MAX_RATE_ITERATION_COUNT: usize = 8;
 /// Smaller relative gains do not count as progress.
 const MIN_GAIN: f64 = 1e-4;
@@ -33,6 +36,14 @@ pub(crate) struct SearchOptions {
     pub download_surcharge: f64,
     /// Bounds the local search, in steps of the dynamic program of about a nanosecond. Zero tries only the seeds.
     pub step_budget: usize,
+}
+
+impl SearchOptions {
+    /// The fraction of the cycle for each byte that `host` must fetch.
+    pub fn compute_byte_surcharge(self, capacity: &Capacity, host: &Host) -> f64 {
+        self.movement_surcharge / capacity.model_disk_bytes.max(1) as f64
+            + self.download_surcharge * 8.0 / host.node.estimate_download_rate()
+    }
 }
 
 /// Keeps the front of `ranked` and as many hosts as hold the model one and a half times. Hosts with current layers
@@ -69,19 +80,14 @@ pub(crate) fn search_chain<'a>(
 ) -> Option<ChainLayout> {
     let problem = Problem::new(capacity, hosts, options)?;
     let solve_count = options.step_budget / problem.estimate_step_count().max(1);
-    let mut search = OrderSearch { problem: &problem, solve_count, is_first_fixed: false };
+    let mut search = OrderSearch { problem: &problem, solve_count, max_step_count: usize::MAX, is_first_fixed: false };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
     seeds.dedup();
     let mut starts: Vec<_> = seeds.into_iter().filter_map(|order| search.start_from(order)).collect();
     if starts.is_empty() {
         starts.extend(find_feasible_order(&problem).and_then(|order| search.start_from(order)));
     }
-    starts.sort_by(|a, b| a.1.objective.total_cmp(&b.1.objective));
-    for is_first_fixed in [false, true] {
-        search.is_first_fixed = is_first_fixed;
-        starts.iter_mut().for_each(|(order, solution)| search.improve_order(order, solution));
-    }
-    let (_, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
+    let mut best = search.improve_starts(starts)?;
     // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
     let mut sampled_count = 0;
     let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
@@ -104,10 +110,37 @@ pub(crate) fn search_chain<'a>(
     problem.build_layout(&best)
 }
 
+/// Like `search_chain`, where hosts may also form groups. `plain` is the result of `search_chain` for `hosts`.
+pub(crate) fn search_chain_with_groups<'a>(
+    capacity: &Capacity<'a, '_>,
+    hosts: &[Host<'a>],
+    options: SearchOptions,
+    plain: &ChainLayout,
+) -> Option<ChainLayout> {
+    let find_stage = |host: &Host| plain.stages.iter().position(|stage| stage.node == host.id);
+    let hosts =
+        Vec::from_iter(hosts.iter().filter(|host| host.can_join_group() || find_stage(host).is_some()).cloned());
+    let mut problem = Problem::new(capacity, &hosts, options)?;
+    problem.groups = Some(Groups::new(capacity, &hosts, options));
+    let max_step_count = options.step_budget / STEPS_PER_GROUP_STEP;
+    let mut search = OrderSearch { problem: &problem, solve_count: usize::MAX, max_step_count, is_first_fixed: false };
+    let mut plain_order = Vec::from_iter(0..hosts.len());
+    plain_order.sort_by_key(|&host| find_stage(&hosts[host]).unwrap_or(usize::MAX));
+    let mut seeds = Vec::new();
+    for order in [build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem), plain_order] {
+        seeds.extend((!seeds.contains(&order)).then_some(order));
+    }
+    let starts = Vec::from_iter(seeds.into_iter().filter_map(|order| search.start_from(order)));
+    let has_group = |(_, solution): &(_, Solution)| solution.spans.iter().any(|(table, _)| table.members.len() > 1);
+    starts.iter().any(has_group).then(|| problem.build_layout(&search.improve_starts(starts)?))?
+}
+
 struct OrderSearch<'a, 'b> {
     problem: &'b Problem<'a, 'b>,
     /// Calls of `solve_order` that the local search has left.
     solve_count: usize,
+    /// It also ends at this `Problem::count_steps`.
+    max_step_count: usize,
     is_first_fixed: bool,
 }
 
@@ -115,6 +148,15 @@ impl OrderSearch<'_, '_> {
     fn start_from(&self, order: Vec<usize>) -> Option<(Vec<usize>, Solution)> {
         let solution = self.converge_rate(&order, self.problem.solve_order(&order, None, false)?);
         Some((order, solution))
+    }
+
+    fn improve_starts(&mut self, mut starts: Vec<(Vec<usize>, Solution)>) -> Option<Solution> {
+        starts.sort_by(|a, b| a.1.objective.total_cmp(&b.1.objective));
+        for is_first_fixed in [false, true] {
+            self.is_first_fixed = is_first_fixed;
+            starts.iter_mut().for_each(|(order, solution)| self.improve_order(order, solution));
+        }
+        starts.into_iter().map(|(_, solution)| solution).min_by(|a, b| a.objective.total_cmp(&b.objective))
     }
 
     fn converge_rate(&self, order: &[usize], mut solution: Solution) -> Solution {
@@ -134,7 +176,7 @@ impl OrderSearch<'_, '_> {
 
     /// Takes every improving move until a whole round of moves finds none.
     fn improve_order(&mut self, order: &mut Vec<usize>, solution: &mut Solution) {
-        let first_position = order.iter().position(|&host| host == solution.spans[0].0).unwrap_or(0);
+        let first_position = order.iter().position(|&host| host == solution.spans[0].0.get_first_host()).unwrap_or(0);
         if self.is_first_fixed {
             order.rotate_left(first_position);
             *solution = self.converge_rate(order, solution.clone());
@@ -143,7 +185,8 @@ impl OrderSearch<'_, '_> {
         let move_count = MOVES.len() * host_count * host_count;
         let mut failure_count = 0;
         for index in (0..move_count).cycle() {
-            if failure_count == move_count || self.solve_count == 0 {
+            if failure_count == move_count || self.solve_count == 0 || self.problem.count_steps() > self.max_step_count
+            {
                 break;
             }
             failure_count += 1;
@@ -205,7 +248,8 @@ fn build_keeping_order(problem: &Problem) -> Vec<usize> {
     let get_current = |host: usize| problem.hosts[host].current_layers.clone();
     let (mut keepers, mut others): (Vec<_>, Vec<_>) =
         (0..problem.hosts.len()).partition(|&host| get_current(host).is_some());
-    keepers.sort_by_key(|&host| get_current(host).map(|layers| layers.start));
+    let get_share = |host: usize| problem.capacity.context.find_current_share(problem.hosts[host].id);
+    keepers.sort_by_key(|&host| (get_current(host).map(|layers| layers.start), get_share(host)));
     let (mut order, mut layer, mut first_gap_end) = (Vec::new(), 0, None);
     for keeper in keepers.into_iter().map(Some).chain([None]) {
         let kept = keeper.and_then(get_current).map_or(layer_count..layer_count, |r| r.start as usize..r.end as usize);
@@ -213,12 +257,14 @@ fn build_keeping_order(problem: &Problem) -> Vec<usize> {
         while layer < kept.start {
             let find_held_end = |host: usize| {
                 let shards = &problem.hosts[host].node.shards;
-                let end = problem.range_ends[host][layer];
+                let end = problem.tables[host].range_ends[layer];
                 (layer..end).find(|&layer| !shards.contains(&ShardKey::Layer(layer as u32))).unwrap_or(end)
             };
-            let fitting = others.iter().enumerate().filter(|&(_, &host)| problem.range_ends[host][layer] > layer);
+            let fitting =
+                others.iter().enumerate().filter(|&(_, &host)| problem.tables[host].range_ends[layer] > layer);
             let Some((index, &host)) = fitting.min_by_key(|&(_, &host)| Reverse(find_held_end(host))) else { break };
-            layer = Some(find_held_end(host)).filter(|&end| end > layer).unwrap_or(problem.range_ends[host][layer]);
+            layer =
+                Some(find_held_end(host)).filter(|&end| end > layer).unwrap_or(problem.tables[host].range_ends[layer]);
             order.push(others.remove(index));
         }
         first_gap_end = first_gap_end.or(has_gap.then_some(order.len()));
@@ -249,7 +295,7 @@ fn build_link_order(problem: &Problem) -> Vec<usize> {
 /// reaches further is never worse, so one state for each subset is exact. Larger pools are packed greedily.
 fn find_feasible_order(problem: &Problem) -> Option<Vec<usize>> {
     let (host_count, layer_count) = (problem.hosts.len(), problem.capacity.context.layer_count);
-    let advance = |host: usize, layer: usize| problem.range_ends[host].get(layer).copied().unwrap_or(layer);
+    let advance = |host: usize, layer: usize| problem.tables[host].range_ends.get(layer).copied().unwrap_or(layer);
     let mut order = Vec::new();
     if host_count > EXACT_FEASIBILITY_HOST_COUNT {
         let (mut remaining, mut layer): (Vec<usize>, usize) = ((0..host_count).collect(), 0);

@@ -1,6 +1,7 @@
 //! The planner on fleet files and the profiles of the synthetic models.
 
 mod drafters;
+mod groups;
 mod placement;
 mod prediction_layer;
 mod predictions;
