@@ -30,6 +30,8 @@ const MEMBER_SURCHARGE: f64 = 0.005;
 /// The steps of the search's budget that one member of one table costs.
 const STEPS_PER_MEMBER: usize = 400;
 
+type GroupTables = Rc<[Rc<StageTable>]>;
+
 /// What one share needs on any host.
 struct ShareTable {
     /// Running sums over the layers of the memory beyond `Groups::overhead_bytes`.
@@ -53,7 +55,7 @@ pub(crate) struct Groups<'a, 'b> {
     equal_layers: Vec<usize>,
     share_tables: RefCell<HashMap<Share, Rc<ShareTable>>>,
     member_tables: RefCell<HashMap<(usize, Share), Rc<MemberTable>>>,
-    group_tables: RefCell<HashMap<Vec<usize>, Rc<[Rc<StageTable>]>>>,
+    group_tables: RefCell<HashMap<Vec<usize>, GroupTables>>,
     /// The work of building tables so far, in steps of the search's budget.
     pub step_count: Cell<usize>,
 }
@@ -76,7 +78,7 @@ impl<'a, 'b> Groups<'a, 'b> {
 
     /// One table for each useful choice of shares for the hosts at the indexes `members`. Later ones are slower, and
     /// hold more layers. It is empty if these hosts cannot form a group, or if none of them would gain from it.
-    pub fn list_tables(&self, members: &[usize]) -> Rc<[Rc<StageTable>]> {
+    pub fn list_tables(&self, members: &[usize]) -> GroupTables {
         if let Some(tables) = self.group_tables.borrow().get(members) {
             return tables.clone();
         }
