@@ -76,6 +76,7 @@ struct SpeedEntry {
     matrix_gop_per_second: Option<f64>,
     attention_gop_per_second: Option<f64>,
     layer_overhead_microseconds: Option<f64>,
+    disk_gb_per_second: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -196,6 +197,8 @@ impl FleetBuilder {
         check_range("cores", entry.cores, 1..=1024)?;
         check_range("the number of links", entry.links.len(), 1..=MAX_LINKS_PER_MACHINE)?;
         let speed = resolve_speed(&entry.speed, f64::from(entry.cores))?;
+        let disk_rate =
+            entry.speed.disk_gb_per_second.map(|rate| convert_rate("disk_gb_per_second", rate)).transpose()?;
         for (member_index, name) in expand_names(&entry.name, entry.count, self.machines.len())?.into_iter().enumerate()
         {
             if !self.machine_names.insert(name.clone()) {
@@ -205,6 +208,7 @@ impl FleetBuilder {
                 name,
                 budget_bytes: entry.budget.0,
                 disk_bytes: entry.disk.map(|size| size.0),
+                disk_read_bytes_per_second: disk_rate,
                 core_count: entry.cores,
                 speed,
                 links: entry
@@ -242,16 +246,19 @@ impl FleetBuilder {
     }
 }
 
+fn convert_rate(field: &str, billions_per_second: f64) -> Result<u64, String> {
+    Ok((check_range(field, billions_per_second, 0.001..=1e7)? * 1e9) as u64)
+}
+
 fn resolve_speed(entry: &SpeedEntry, core_count: f64) -> Result<ComputeSpeed, String> {
-    let convert = |field: &str, value: f64| Ok::<_, String>((check_range(field, value, 0.001..=1e7)? * 1e9) as u64);
     let read = entry.read_gb_per_second.unwrap_or(core_count * DEFAULT_READ_GB_PER_SECOND_PER_CORE);
     let matrix = entry.matrix_gop_per_second.unwrap_or(core_count * DEFAULT_MATRIX_GOP_PER_SECOND_PER_CORE);
     let attention = entry.attention_gop_per_second.unwrap_or(matrix / DEFAULT_MATRIX_TO_ATTENTION_RATIO);
     let overhead = entry.layer_overhead_microseconds.unwrap_or(DEFAULT_LAYER_OVERHEAD_MICROSECONDS);
     Ok(ComputeSpeed {
-        read_bytes_per_second: convert("read_gb_per_second", read)?,
-        matrix_operations_per_second: convert("matrix_gop_per_second", matrix)?,
-        attention_operations_per_second: convert("attention_gop_per_second", attention)?,
+        read_bytes_per_second: convert_rate("read_gb_per_second", read)?,
+        matrix_operations_per_second: convert_rate("matrix_gop_per_second", matrix)?,
+        attention_operations_per_second: convert_rate("attention_gop_per_second", attention)?,
         layer_overhead_nanoseconds: (check_range("layer_overhead_microseconds", overhead, 0.0..=1e6)? * 1e3) as u64,
         hardware_class: None,
         error_percent: 0,

@@ -39,6 +39,8 @@ pub struct Machine {
     pub budget_bytes: u64,
     /// `None` means that the disk is large enough.
     pub disk_bytes: Option<u64>,
+    /// A machine without it keeps no experts on disk.
+    pub disk_read_bytes_per_second: Option<u64>,
     pub core_count: u32,
     /// Nominal, for predictions. A running node measures its own.
     pub speed: ComputeSpeed,

@@ -225,13 +225,15 @@ impl<'a> Context<'a> {
                 _ => merged.push((node, layers, share)),
             }
         }
-        let build_stage = |(node, layers, share): (NodeId, Range<u32>, Share)| {
-            let Workload { profile, context_tokens, .. } = self.workload;
-            let memory = compute_member_memory(profile, layers.clone(), share, slot_count, *context_tokens);
-            Stage { share, ..Stage::new(node, layers.start, layers.end - layers.start, memory) }
-        };
-        let layout = ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() };
+        let stages = merged.into_iter().map(|member| self.build_stage(slot_count, member)).collect();
+        let layout = ChainLayout { slot_count, stages };
         self.add_prediction_layer(&layout).unwrap_or(layout)
+    }
+
+    pub fn build_stage(&self, slot_count: u32, (node, layers, share): (NodeId, Range<u32>, Share)) -> Stage {
+        let Workload { profile, context_tokens, .. } = self.workload;
+        let memory = compute_member_memory(profile, layers.clone(), share, slot_count, *context_tokens);
+        Stage { share, ..Stage::new(node, layers.start, layers.end - layers.start, memory) }
     }
 
     /// Output tokens per second of all sessions of a chain whose slots are all in use.

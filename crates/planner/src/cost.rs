@@ -5,7 +5,7 @@
 //! which lets the search minimize the cycle by dynamic programming. `journal/cost-model.md` has the validation.
 
 use crate::{
-    Pool, Traffic, Workload,
+    Pool, PoolNode, Traffic, Workload,
     exchange::GroupLinks,
     links::Links,
     pass_time::{Batch, combine_members},
@@ -130,6 +130,11 @@ impl Load {
             + PROMPT_BLOCKING_FRACTION * prompt_busy_fraction
             + busy_fraction.powi(SATURATION_EXPONENT);
         1.0 - self.draft_acceptance * (1.0 - draft_cost).max(0.0)
+    }
+
+    #[inline]
+    pub fn multiply_by(self, factor: f64) -> Self {
+        self.combine_fields(self, |seconds, _| seconds * factor)
     }
 
     #[inline]
@@ -338,6 +343,27 @@ impl<'a> CostModel<'a> {
         }
     }
 
+    /// The load of reading the selected ones among `on_disk_bytes` of experts from the disk of `node`.
+    pub fn compute_disk_load(&self, node: &PoolNode, on_disk_bytes: u64) -> Load {
+        let speed = ComputeSpeed {
+            read_bytes_per_second: node.get_disk_read_rate(),
+            matrix_operations_per_second: u64::MAX,
+            attention_operations_per_second: u64::MAX,
+            layer_overhead_nanoseconds: 0,
+            hardware_class: None,
+            error_percent: 0,
+        };
+        let experts = ShardProfile { expert_bytes: on_disk_bytes, ..ShardProfile::default() };
+        self.compute_shard_load(&speed, &experts, self.traffic.prompt_ratio)
+    }
+
+    /// The members of a group read side by side, so the slowest one counts.
+    fn compute_group_disk_load(&self, pool: &Pool, members: &[Stage]) -> Load {
+        let paged = members.iter().filter(|member| member.get_on_disk_bytes() > 0);
+        let loads = paged.map(|member| self.compute_disk_load(&pool.nodes[&member.node], member.get_on_disk_bytes()));
+        loads.max_by(|a, b| a.batch_seconds.total_cmp(&b.batch_seconds)).unwrap_or_default()
+    }
+
     /// The cost of sending activations over `link`, or only the sampled token if `is_return`.
     pub fn compute_hop_cost(&self, link: LinkEstimate, is_return: bool) -> HopCost {
         self.add_prompts(HopCost::from_link(self.profile, link, is_return), is_return)
@@ -368,7 +394,8 @@ impl<'a> CostModel<'a> {
                 [(speed, _)] => self.compute_layer_load(&speed, layer as usize),
                 _ => self.compute_group_load(&speeds, group_links, layer as usize),
             };
-            cycle.add_stage(ids[0], members[0].get_layers().map(compute_load).sum());
+            let load: Load = members[0].get_layers().map(compute_load).sum();
+            cycle.add_stage(ids[0], load + self.compute_group_disk_load(pool, members));
             cycle.hops.extend(self.list_inner_hops(group_links));
             end_index += members.len();
             let hop = (stages[end_index - 1].node, stages[end_index % stages.len()].node);

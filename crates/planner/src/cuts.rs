@@ -6,6 +6,7 @@ use crate::{
     context::Host,
     cost::{Cycle, HopCost, Load},
     groups::{Groups, MAX_MEMBER_COUNT},
+    paging::DiskCost,
     search::SearchOptions,
 };
 use layerpool_types::Share;
@@ -45,6 +46,7 @@ pub(crate) struct StageTable {
     /// The hops on which a work reaches the further members.
     pub inner_hops: Vec<HopCost>,
     pub surcharge: f64,
+    pub disk_cost: Option<DiskCost>,
 }
 
 impl StageTable {
@@ -64,7 +66,8 @@ impl StageTable {
 
     #[inline]
     fn get_load(&self, layers: Range<usize>) -> Load {
-        self.load_sums[layers.end] - self.load_sums[layers.start]
+        let load = self.load_sums[layers.end] - self.load_sums[layers.start];
+        self.disk_cost.as_ref().map_or(load, |cost| load + cost.compute_load(layers))
     }
 }
 
@@ -113,6 +116,7 @@ impl<'a, 'b> Problem<'a, 'b> {
                 movement_sums: compute_prefix_sums((0..context.layer_count).map(get_movement)),
                 inner_hops: Vec::new(),
                 surcharge: StageTable::compute_surcharge(&[host], 0.0),
+                disk_cost: DiskCost::from_host(capacity, host),
             })
         };
         let build_hop = |from: &Host, to: &Host| match context.get_usable_hop((from.id, to.id)) {

@@ -107,6 +107,8 @@ pub enum PlacementError {
     RepeatedFailures { nodes: Vec<NodeId> },
     #[error("more slots need a long transfer, which first waits for the lost machine to return")]
     TransferDelayed,
+    #[error("the pool's memory is short, and experts are read from disk unless further machines arrive")]
+    PagingDelayed,
     #[error("more slots need machines on Wi-Fi or slow ones, which would lower the total speed")]
     SlowSubstitutes { helpful_nodes: Vec<NodeId> },
     #[error("the forced placement is not possible: {0}")]

@@ -63,6 +63,7 @@ impl Pool {
                 budget_bytes: machine.budget_bytes,
                 disk_budget_bytes: machine.disk_bytes.unwrap_or(u64::MAX),
                 other_model_disk_bytes: 0,
+                disk_read_bytes_per_second: machine.disk_read_bytes_per_second,
                 speed: Some(machine.speed),
                 uplink: Some(uplink),
                 downlink: Some(downlink),

@@ -96,6 +96,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
             budget_bytes: (weight * bytes_per_weight) as u64,
             disk_budget_bytes: u64::MAX,
             other_model_disk_bytes: 0,
+            disk_read_bytes_per_second: None,
             speed: Some(ComputeSpeed {
                 read_bytes_per_second: sample_logarithmic(rng, 1e10..2e11),
                 matrix_operations_per_second: operations_per_second,

@@ -37,7 +37,7 @@ fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayo
     }
     let layout = context.build_group_layout(context.workload.session_count, members.into_iter());
     list_groups(&layout.stages).try_for_each(check_group).map_err(|error| error.to_string())?;
-    Ok(layout)
+    Ok(context.page_layout(&layout).unwrap_or(layout))
 }
 
 pub(crate) fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {

@@ -133,6 +133,7 @@ impl<'a, 'b> Groups<'a, 'b> {
             let loads = self.map_layers(|layer| cost_model.compute_group_load(&speeds, links, layer));
             let sum_movement = |layer: usize| member_tables.iter().map(|table| table.movement_sums[layer]).sum();
             tables.push(Rc::new(StageTable {
+                disk_cost: None,
                 members,
                 range_ends,
                 load_sums: compute_prefix_sums(loads.into_iter()),

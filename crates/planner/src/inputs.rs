@@ -61,6 +61,8 @@ pub struct PoolNode {
     pub disk_budget_bytes: u64,
     /// The part of the disk budget that another model's chains pin, until this workload's chains have replaced them.
     pub other_model_disk_bytes: u64,
+    /// A node without it keeps no experts on disk.
+    pub disk_read_bytes_per_second: Option<u64>,
     /// A node without a measured speed gets no layers.
     pub speed: Option<ComputeSpeed>,
     /// The access link away from the node. `None` selects a pessimistic prior.
@@ -88,6 +90,7 @@ impl PoolNode {
             budget_bytes: facts.budget_bytes,
             disk_budget_bytes: facts.disk_budget_bytes,
             other_model_disk_bytes: 0,
+            disk_read_bytes_per_second: facts.disk_read_bytes_per_second,
             speed: facts.compute_available_speed(),
             uplink,
             downlink,

@@ -1,9 +1,9 @@
 //! Memory accounting. The planner places by these figures and a node's allocations are charged against them.
 
 use layerpool_types::{
-    Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_LOGIT_ROWS, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS,
-    ShardKey, ShardProfile, Share, Stage, StageMemory, VOCABULARY_PART_TOKENS, WINDOW_BATCH_COUNT, count_max_sessions,
-    count_pages, get_transfer_buffer_bytes,
+    Chain, DRAFT_PAGE_COUNT, ExpertPaging, MAX_DOWNLOAD_COUNT, MAX_LOGIT_ROWS, MAX_UPLOAD_COUNT, ModelProfile, NodeId,
+    PAGE_TOKENS, ShardKey, ShardProfile, Share, Stage, StageMemory, VOCABULARY_PART_TOKENS, WINDOW_BATCH_COUNT,
+    count_max_sessions, count_pages, get_transfer_buffer_bytes,
 };
 use std::{collections::BTreeSet, ops::Range};
 
@@ -82,6 +82,21 @@ pub fn compute_prediction_memory(
     })
 }
 
+/// `stage` with a cache of experts that lacks `on_disk_bytes`, or with all weights loaded for `None`. Returns `None` if
+/// that cache would be too small.
+pub fn page_stage(profile: &ModelProfile, stage: &Stage, on_disk_bytes: Option<u64>) -> Option<Stage> {
+    let resident_bytes = stage.memory.weight_bytes.checked_add(stage.get_on_disk_bytes())?;
+    let mut stage = Stage { expert_paging: None, ..stage.clone() };
+    stage.memory.weight_bytes = resident_bytes;
+    if let Some(on_disk_bytes) = on_disk_bytes {
+        let pageable_bytes = stage.count_pageable_bytes(profile);
+        let pinned_bytes = resident_bytes.checked_sub(pageable_bytes).filter(|_| on_disk_bytes <= pageable_bytes)?;
+        stage.memory.weight_bytes -= on_disk_bytes;
+        stage.expert_paging = Some(ExpertPaging { pinned_bytes, on_disk_bytes });
+    }
+    Some(stage)
+}
+
 /// The memory that every stage needs whatever its layers: working memory, the tokenizer, and pipeline and transfer buffers.
 pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
     let batch_bytes = u64::from(profile.max_batch_rows) * profile.activation_bytes_per_token;
@@ -129,17 +144,20 @@ pub fn is_over_budget(stages: &[Stage], node: NodeId, budget_bytes: u64) -> bool
 }
 
 /// The memory of `node` while it runs all of `chains`. Chains of the model that `profile` describes, which must be
-/// that of the last chain, share the weights of which they hold equal shares.
+/// that of the last chain, share the weights of which they hold equal shares, with the latest chain's cache of experts.
 pub fn compute_node_bytes(profile: &ModelProfile, chains: &[&Chain], node: NodeId) -> u64 {
     let mut resident = BTreeSet::new();
     let mut byte_count = 0;
-    for chain in chains {
+    for chain in chains.iter().rev() {
         for stage in chain.stages.iter().filter(|stage| stage.node == node) {
             byte_count += stage.memory.get_total_bytes();
             if chains.last().is_some_and(|last| last.model == chain.model) {
                 let shards = stage.list_shards(chain.get_layer_count()).map(|key| (key, stage.get_shard_share(key)));
                 let shared = shards.filter(|&shard| !resident.insert(shard));
-                let shared_bytes: u64 = shared.map(|(key, share)| get_share_resident_bytes(profile, key, share)).sum();
+                let count_bytes = |(key, share)| {
+                    get_share_resident_bytes(profile, key, share) - stage.count_on_disk_bytes(profile, key)
+                };
+                let shared_bytes: u64 = shared.map(count_bytes).sum();
                 byte_count -= shared_bytes.min(stage.memory.weight_bytes);
             }
         }

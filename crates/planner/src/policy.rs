@@ -4,11 +4,12 @@
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, MemoryCheck, PlacementError, PolicyState,
     PoolNode, Workload, check_chain, compute_wait_seconds,
-    context::{Context, Host, list_nodes},
+    context::{Context, Host, count_slots, list_nodes},
     demand::{DemandSearch, propose_release},
     forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
     is_over_budget, list_hops,
+    paging::{PagingPolicy, describe_paging, propose_paged_restoration, search_paged_chain},
     prediction::decide_prediction_layer,
     reclamation::propose_reclamation,
     repair::RepairGoal,
@@ -43,6 +44,7 @@ pub struct Planner {
     cache: Option<Cache>,
     improvement: ImprovementSearch,
     pub slowdown: crate::SlowdownSearch,
+    pub paging: PagingPolicy,
     demand: DemandSearch,
     /// Since when the plan has been incomplete.
     incomplete_since_ms: Option<u64>,
@@ -71,8 +73,8 @@ struct Cache {
 
 /// Each chain with its `stream_epoch`, its number of standbys and its health.
 type CacheKey = Vec<((ChainId, Option<u64>, usize), Health)>;
-/// A node's memory and disk budgets, its availability, and the magnitudes of its link's and its memory's rates.
-type NodeFingerprint = (u64, u64, Availability, [Option<u32>; 2]);
+/// A node's memory and disk budgets, its availability, and the magnitudes of its link's, memory's and disk's rates.
+type NodeFingerprint = (u64, u64, Availability, [Option<u32>; 3]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -101,12 +103,12 @@ impl Planner {
         } else {
             self.decide_necessary_changes(state, now_ms, (inputs, &healths), is_complete)
         };
-        if is_complete
-            && workload.forced_placement.is_none()
-            && decision.error.is_none()
-            && let Some(decision) = decide_prediction_layer(state, now_ms, inputs)
-        {
-            return decision;
+        if is_complete && workload.forced_placement.is_none() && decision.error.is_none() {
+            if let Some(change) = self.paging.decide_return(state, now_ms, inputs) {
+                return Decision { changes: vec![change], ..decision };
+            } else if let Some(decision) = decide_prediction_layer(state, now_ms, inputs) {
+                return decision;
+            }
         }
         if is_outdated || workload.forced_placement.is_some() || !is_complete && chains.len() == 1 {
             self.improvement.discard_candidates();
@@ -136,9 +138,11 @@ impl Planner {
         let is_due = |change: &Change| {
             change.kind != ChangeKind::Restoration || waited_seconds >= compute_wait_seconds(change.transfer_seconds)
         };
-        let (changes, delayed): (Vec<_>, Vec<_>) =
+        let (mut changes, delayed): (Vec<_>, Vec<_>) =
             proposals.into_iter().map(|proposal| proposal.into_change(&context)).partition(is_due);
         let error = error.or((!delayed.is_empty()).then_some(PlacementError::TransferDelayed));
+        let paged_count = changes.extract_if(.., |change| self.paging.is_delayed(now_ms, inputs, change)).count();
+        let error = error.or((paged_count > 0).then_some(PlacementError::PagingDelayed));
         Decision { changes, stale_hops: Vec::new(), error }
     }
 
@@ -252,8 +256,8 @@ impl Proposal {
             reload_seconds: context.estimate_reload_seconds(&added),
             required_disk_bytes: context.compute_required_disk_bytes(&added),
             unmeasured_hops,
+            reason: reason + &describe_paging(&added),
             added,
-            reason,
         }
     }
 }
@@ -269,7 +273,8 @@ pub fn estimate_transfer_seconds(state: &PolicyState, now_ms: u64, inputs: Input
 fn build_fingerprint(node: &PoolNode) -> NodeFingerprint {
     let link_magnitude = node.uplink.and_then(|link| link.bits_per_second.checked_ilog(8));
     let read_magnitude = node.speed.and_then(|speed| speed.read_bytes_per_second.checked_ilog2());
-    (node.budget_bytes, node.disk_budget_bytes, node.availability, [link_magnitude, read_magnitude])
+    let disk_magnitude = node.disk_read_bytes_per_second.and_then(u64::checked_ilog2);
+    (node.budget_bytes, node.disk_budget_bytes, node.availability, [link_magnitude, read_magnitude, disk_magnitude])
 }
 
 fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
@@ -337,7 +342,11 @@ fn propose_changes(
     match propose_repairs(context, inputs, healths) {
         repairs if repairs.is_empty() && has_all_slots => Ok(faulty.into_iter().map(release_chain).collect()),
         repairs if repairs.is_empty() => {
-            propose_restoration(state, now_ms, inputs, healths, incomplete_ms).map(|plan| vec![plan])
+            let resident = propose_restoration(state, now_ms, inputs, healths, incomplete_ms);
+            let is_complete =
+                resident.as_ref().is_ok_and(|plan| count_slots(&plan.added) >= inputs.workload.session_count);
+            let paged = (!is_complete && faulty.is_empty()).then(|| propose_paged_restoration(state, now_ms, inputs));
+            paged.flatten().map_or(resident, Ok).map(|plan| vec![plan])
         }
         repairs => Ok(repairs),
     }
@@ -360,6 +369,8 @@ fn propose_reload(
         let ranges = chain.stages.iter().map(|stage| (stage.node, stage.get_layers()));
         let layout = has_hosts.then(|| context.build_layout(chain.slot_count, ranges))?;
         let has_paths = list_hops(&layout.stages).into_iter().all(|hop| context.get_usable_hop(hop).is_some());
+        let is_paged = chain.stages.iter().any(|stage| stage.get_on_disk_bytes() > 0);
+        let layout = if is_paged { context.page_layout(&layout)? } else { layout };
         check_budgets(context, layout).ok().filter(|_| has_paths)
     };
     let added: Vec<ChainLayout> = chains.iter().map(rebuild_layout).collect::<Option<_>>()?;
@@ -371,7 +382,9 @@ fn propose_reload(
 
 fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
     let (workload, hosts) = (inputs.workload, context.list_hosts(|_| true));
-    let added = search_plan(context, &hosts, workload.session_count)?;
+    let search_paged =
+        || search_paged_chain(context, &hosts, workload.session_count, (context.horizon, context.movement_surcharge));
+    let added = search_plan(context, &hosts, workload.session_count).or_else(|| Some(vec![search_paged()?]))?;
     let reason = format!(
         "placed {} for {} sessions of {} tokens on {} of {} nodes, predicted {:.1} tokens/s per session",
         workload.profile.name,

@@ -7,6 +7,7 @@ use crate::{
     list_hops,
     objective::Horizon,
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
+    takeover::choose_takeover,
 };
 use layerpool_types::{Chain, NodeId, ShardSet, Stage};
 use std::{
@@ -122,7 +123,11 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
             let search_hosts = |hosts| search_standby(&context, &layout, hosts, min_slot_count, needs_wireless_spares);
             let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
             let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
-            let standby = complete.or_else(|| search_hosts(&hosts));
+            let mut standby = complete.or_else(|| search_hosts(&hosts));
+            if inputs.chains.len() == 1 {
+                let goal = RepairGoal::PrepareCopies { min_slot_count };
+                standby = choose_takeover(&context, (&layout, &standbys), (&hosts, goal), standby);
+            }
             list_nodes(standby.as_slice()).for_each(|id| *use_counts.entry(id).or_default() += 1);
             standbys.extend(standby);
         }
@@ -202,7 +207,13 @@ pub(crate) fn choose_replacement<'a>(
     let current = &inputs.chains[index];
     let max_slot_count =
         if inputs.chains.len() == 1 { inputs.workload.session_count } else { current.chain.slot_count };
-    let repair = LazyCell::new(|| repair_chain(context, &ChainLayout::from(&current.chain), spares, goal));
+    let repair = LazyCell::new(|| {
+        let broken = ChainLayout::from(&current.chain);
+        match repair_chain(context, &broken, spares, goal) {
+            resident if inputs.chains.len() == 1 => choose_takeover(context, (&broken, &[]), (spares, goal), resident),
+            resident => resident,
+        }
+    });
     let estimate_tokens = |layout: &_| context.estimate_tokens(from_ref(layout), max_slot_count, Horizon::REPAIR);
     let estimate_seconds = |layout: &_| context.estimate_transfer_seconds(from_ref(layout));
     let is_acceptable = |standby: &ChainLayout| match current.stream_epoch {

@@ -1,7 +1,7 @@
 //! Checks a chain against its model. The leader and each worker do so independently of the search that produced it.
 
-use crate::{Workload, compute_member_memory, compute_prediction_memory};
-use layerpool_types::{Chain, ModelProfile, Share, Stage, StageMemory, list_groups};
+use crate::{Workload, compute_member_memory, compute_prediction_memory, page_stage};
+use layerpool_types::{Chain, ExpertPaging, ModelProfile, Share, Stage, StageMemory, list_groups};
 use std::{collections::BTreeSet, ops::Range};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +20,11 @@ pub enum ChainError {
     PredictionLayer(usize),
     #[error("stage {stage_index} is assigned {assigned:?}, expected {expected:?}")]
     Memory { stage_index: usize, assigned: StageMemory, expected: StageMemory },
+    #[error(
+        "stage {stage_index} has {weight_bytes} bytes for weights and {paging:?}, expected only its pageable \
+         experts outside of `pinned_bytes`"
+    )]
+    Paging { stage_index: usize, weight_bytes: u64, paging: Option<ExpertPaging> },
 }
 
 /// How closely the memory figures of a chain must equal those that this release computes.
@@ -57,7 +62,14 @@ pub fn check_chain(profile: &ModelProfile, chain: &Chain, memory_check: MemoryCh
             expected.weight_bytes += added.weight_bytes;
             expected.cache_bytes += added.cache_bytes;
         }
-        let assigned = stage.memory;
+        let resident = page_stage(profile, stage, None);
+        let repaged = resident
+            .as_ref()
+            .and_then(|resident| page_stage(profile, resident, stage.expert_paging.map(|paging| paging.on_disk_bytes)));
+        let Some(Stage { memory: assigned, .. }) = resident.filter(|_| repaged.as_ref() == Some(stage)) else {
+            let (weight_bytes, paging) = (stage.memory.weight_bytes, stage.expert_paging);
+            return Err(ChainError::Paging { stage_index, weight_bytes, paging });
+        };
         let layer_weight_bytes =
             stage.get_layers().map(|layer| profile.select_layer_share(layer, stage.share).resident_bytes).sum();
         let holds_layers = assigned.weight_bytes >= layer_weight_bytes && assigned.cache_bytes >= layer_cache_bytes;

@@ -68,6 +68,11 @@ impl Stage {
         self.first_layer..self.first_layer + self.layer_count
     }
 
+    /// The expert bytes for which this stage has no memory.
+    pub fn get_on_disk_bytes(&self) -> u64 {
+        self.expert_paging.map_or(0, |paging| paging.on_disk_bytes)
+    }
+
     /// The part of the shard `key`, one of `list_shards`, that this stage loads.
     pub fn get_shard_share(&self, key: ShardKey) -> Share {
         match key {

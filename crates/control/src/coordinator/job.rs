@@ -218,6 +218,7 @@ impl PlanJob {
             *decision = self.decide_added_change(policy, Inputs { workload, pool: &pool, chains });
             return proposal;
         }
+        planners[0].paging.record_arrivals(self.clock_ms, Inputs { workload, pool: &pool, chains });
         *decision = planners[0].decide_changes(policy, self.clock_ms, Inputs { workload, pool: &pool, chains });
         if let Some(proposal) = self.plan_served_repair(&mut planners[1], policy, decision) {
             return proposal;

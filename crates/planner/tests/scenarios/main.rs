@@ -2,6 +2,7 @@
 
 mod drafters;
 mod groups;
+mod paging;
 mod placement;
 mod prediction_layer;
 mod predictions;

@@ -42,10 +42,11 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// The first machine has the model's file.
+    /// The first machine has the model's file. No disk is measured until `set_disk_rate`.
     pub fn new(fleet: Fleet, workload: Workload) -> Self {
         let mut pool = Pool::from_fleet(&fleet);
         pool.set_source(build_node_id(0), &workload);
+        pool.nodes.values_mut().for_each(|node| node.disk_read_bytes_per_second = None);
         Self {
             fleet,
             workload,
@@ -102,6 +103,10 @@ impl Simulation {
             .values_mut()
             .filter(|node| node.name.starts_with(prefix))
             .for_each(|node| node.is_present = is_present);
+    }
+
+    pub fn set_disk_rate(&mut self, bytes_per_second: u64) {
+        self.pool.nodes.values_mut().for_each(|node| node.disk_read_bytes_per_second = Some(bytes_per_second));
     }
 
     pub fn fail_node(&mut self, name: &str) {
@@ -165,6 +170,7 @@ impl Simulation {
         self.pool.correct_access_links();
         self.advance_downloads();
         let inputs = Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains };
+        self.planner.paging.record_arrivals(self.now_seconds * 1000, inputs);
         let Decision { changes, stale_hops, error } =
             self.planner.decide_changes(&self.state, self.now_seconds * 1000, inputs);
         self.error = error;
@@ -251,7 +257,9 @@ impl Simulation {
                     expected.weight_bytes += added.weight_bytes;
                     expected.cache_bytes += added.cache_bytes;
                 }
+                expected.weight_bytes -= stage.get_on_disk_bytes();
                 assert_eq!(stage.memory, expected);
+                assert!(stage.expert_paging.is_none_or(|paging| paging.pinned_bytes <= stage.memory.weight_bytes));
             }
             for node in chain.stages.iter().map(|stage| stage.node).collect::<BTreeSet<_>>() {
                 assert!(
