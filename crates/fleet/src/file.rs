@@ -91,6 +91,8 @@ struct LinkEntry {
     #[serde(default)]
     jitter_ms: f64,
     #[serde(default)]
+    spread_ms: f64,
+    #[serde(default)]
     loss_percent: f64,
 }
 
@@ -241,6 +243,7 @@ impl FleetBuilder {
             min_bits_per_second: entry.min_rate.map(|rate| rate.0),
             delay_microseconds: (check_range("delay_ms", entry.delay_ms, 0.0..=10_000.0)? * 1e3).round() as u32,
             jitter_microseconds: (check_range("jitter_ms", entry.jitter_ms, 0.0..=10_000.0)? * 1e3).round() as u32,
+            spread_microseconds: (check_range("spread_ms", entry.spread_ms, 0.0..=10_000.0)? * 1e3).round() as u32,
             loss_per_million: (check_range("loss_percent", entry.loss_percent, 0.0..=100.0)? * 1e4).round() as u32,
         })
     }

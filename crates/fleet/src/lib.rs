@@ -62,6 +62,8 @@ pub struct Link {
     pub delay_microseconds: u32,
     /// A uniformly distributed further delay of up to this much, in each direction.
     pub jitter_microseconds: u32,
+    /// The mean of an exponentially distributed further delay, in each direction.
+    pub spread_microseconds: u32,
     /// In each direction.
     pub loss_per_million: u32,
 }

@@ -9,6 +9,7 @@ const BASE_ROUND_TRIP_MICROSECONDS: u32 = 150;
 const IDEAL_PATH: LinkEstimate = LinkEstimate {
     bits_per_second: u64::MAX,
     round_trip_microseconds: BASE_ROUND_TRIP_MICROSECONDS,
+    spread_microseconds: 0,
     loss_per_million: 0,
 };
 
@@ -71,6 +72,7 @@ impl Fleet {
         LinkEstimate {
             bits_per_second: limits.into_iter().flatten().fold(path.bits_per_second.min(rate), u64::min),
             round_trip_microseconds: path.round_trip_microseconds.saturating_add(round_trip),
+            spread_microseconds: path.spread_microseconds.saturating_add(2 * link.spread_microseconds),
             loss_per_million: (path.loss_per_million + link.loss_per_million).min(1_000_000),
         }
     }

@@ -67,7 +67,7 @@ impl Disk {
     }
 
     fn start_service_at_rate(&self, transport: &Transport, bits_per_second: u64) -> Arc<PageService> {
-        let link = LinkEstimate { bits_per_second, round_trip_microseconds: 1, loss_per_million: 0 };
+        let link = LinkEstimate { bits_per_second, round_trip_microseconds: 1, ..Default::default() };
         PageService::start_service(self.store.clone(), transport.clone(), Box::new(move |_| Some(link))).unwrap()
     }
 }

@@ -8,8 +8,12 @@ use std::{
 };
 
 /// Assumed for an access link until it is measured: poor Wi-Fi.
-const PRIOR: LinkEstimate =
-    LinkEstimate { bits_per_second: 20_000_000, round_trip_microseconds: 20_000, loss_per_million: 5_000 };
+const PRIOR: LinkEstimate = LinkEstimate {
+    bits_per_second: 20_000_000,
+    round_trip_microseconds: 20_000,
+    spread_microseconds: 0,
+    loss_per_million: 5_000,
+};
 /// A hop that is this many times slower than both access links crosses a bottleneck between its ends.
 const BOTTLENECK_RATIO: u64 = 3;
 /// Bounds the nodes on each side of a bottleneck to which its measurement is extended.
@@ -131,6 +135,7 @@ impl<'a> Links<'a> {
             let bottleneck = LinkEstimate {
                 bits_per_second: link.bits_per_second,
                 round_trip_microseconds: link.round_trip_microseconds.saturating_sub(access.round_trip_microseconds),
+                spread_microseconds: link.spread_microseconds.saturating_sub(access.spread_microseconds),
                 loss_per_million: link.loss_per_million.saturating_sub(access.loss_per_million),
             };
             let [sources, destinations] = [from, to].map(|end| collect_side(&neighbors, end, fast_rate));

@@ -10,9 +10,10 @@ use layerpool_pipeline::scheduling::{
     BufferDemand, BufferLimits, BulkQueue, ChunkBuffer, Completion, Output, RequestId, Scheduler, SchedulerConfig, Work,
 };
 use layerpool_types::{
-    GenerationEvent, GenerationRequest, LinkEstimate, SampledToken, TrafficTotals, list_group_speeds,
+    EXCHANGE_OVERHEAD_SECONDS, GenerationEvent, GenerationRequest, LinkEstimate, SampledToken, TrafficTotals,
+    list_group_speeds,
 };
-use rand::{SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
@@ -295,6 +296,7 @@ impl<'a> Ring<'a> {
             let (link, row_count) =
                 (self.layout.member_links[&(index, receiver_index)], payload.count_activation_rows());
             let arrival_time = self.transmit_rows((index, link), row_count, is_bulk, delay_factor);
+            let arrival_time = arrival_time + Duration::from_secs_f64(EXCHANGE_OVERHEAD_SECONDS);
             let arrival_time = self.order_arrival((index, Lane::Member(receiver_index, is_bulk)), arrival_time);
             self.schedule_frame(arrival_time, receiver_index, Frame::Payload(payload));
         }
@@ -364,7 +366,16 @@ impl<'a> Ring<'a> {
         let bit_count = 8.0 * row_count * self.layout.profile.activation_bytes_per_token as f64;
         let sent_time = &mut self.sent_times[sender_index][usize::from(is_bulk)];
         *sent_time = self.now.max(*sent_time) + Duration::from_secs_f64(bit_count / link.bits_per_second as f64);
-        *sent_time + Duration::from_micros(link.round_trip_microseconds.into()).mul_f64(0.5 * delay_factor)
+        let sent_time = *sent_time;
+        sent_time
+            + Duration::from_micros(link.round_trip_microseconds.into()).mul_f64(0.5 * delay_factor)
+            + self.draw_tail_delay(link)
+    }
+
+    /// Exponentially distributed, with half of the round trip's spread as its mean.
+    fn draw_tail_delay(&mut self, link: LinkEstimate) -> Duration {
+        let fraction: f64 = if link.spread_microseconds == 0 { 0.0 } else { self.random.random() };
+        Duration::from_micros(link.spread_microseconds.into()).mul_f64(0.5 * (1.0 - fraction).recip().ln())
     }
 
     fn schedule_frame(&mut self, arrival_time: Instant, receiver_index: usize, frame: Frame) {

@@ -15,6 +15,9 @@ pub const PACKED_SUM_FRACTION: f64 = 12.5 / 32.0;
 /// Assumed for packing, adding and applying a group's sum of one value, on one thread.
 pub const EXCHANGE_SECONDS_PER_VALUE: f64 = 2e-9;
 
+/// Encryption, system calls and the handover between threads on both ends of an exchange's message.
+pub const EXCHANGE_OVERHEAD_SECONDS: f64 = 200e-6;
+
 const MIN_CHUNK_ROWS: u32 = 4;
 
 /// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.

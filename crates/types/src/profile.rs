@@ -238,12 +238,15 @@ impl ComputeSpeed {
 }
 
 /// One direction of a path, or a node's access link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkEstimate {
     /// A pessimistic quantile.
     pub bits_per_second: u64,
     /// A pessimistic quantile.
     pub round_trip_microseconds: u32,
+    /// The mean time by which a round trip exceeds `round_trip_microseconds`, counting shorter ones as zero.
+    #[serde(default)]
+    pub spread_microseconds: u32,
     pub loss_per_million: u32,
 }
 
@@ -268,6 +271,7 @@ impl LinkEstimate {
         Self {
             bits_per_second: self.bits_per_second.min(next.bits_per_second),
             round_trip_microseconds: self.round_trip_microseconds.saturating_add(next.round_trip_microseconds),
+            spread_microseconds: self.spread_microseconds.saturating_add(next.spread_microseconds),
             loss_per_million: self.loss_per_million.saturating_add(next.loss_per_million),
         }
     }

@@ -95,8 +95,7 @@ mod tests {
 
     #[test]
     fn only_a_very_different_measurement_replaces_a_published_link() {
-        let create_link =
-            |bits_per_second| LinkEstimate { bits_per_second, round_trip_microseconds: 0, loss_per_million: 0 };
+        let create_link = |bits_per_second| LinkEstimate { bits_per_second, ..Default::default() };
         for (measured_rate, expected_rate) in [(None, 100), (Some(300), 100), (Some(900), 900), (Some(10), 10)] {
             assert_eq!(
                 select_link(Some(create_link(100)), measured_rate.map(create_link)),

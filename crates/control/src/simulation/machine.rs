@@ -19,10 +19,18 @@ pub const SESSION_COUNT: u32 = 6;
 pub const CONTEXT_TOKENS: u32 = 1024;
 const KV_BYTES_PER_TOKEN: u64 = 512;
 
-pub const WIRED_LINK: LinkEstimate =
-    LinkEstimate { bits_per_second: 1_000_000_000, round_trip_microseconds: 300, loss_per_million: 0 };
-pub const WIRELESS_LINK: LinkEstimate =
-    LinkEstimate { bits_per_second: 50_000_000, round_trip_microseconds: 20_000, loss_per_million: 10_000 };
+pub const WIRED_LINK: LinkEstimate = LinkEstimate {
+    bits_per_second: 1_000_000_000,
+    round_trip_microseconds: 300,
+    spread_microseconds: 0,
+    loss_per_million: 0,
+};
+pub const WIRELESS_LINK: LinkEstimate = LinkEstimate {
+    bits_per_second: 50_000_000,
+    round_trip_microseconds: 20_000,
+    spread_microseconds: 0,
+    loss_per_million: 10_000,
+};
 
 const SPEED: ComputeSpeed = ComputeSpeed {
     read_bytes_per_second: 10_000_000_000,

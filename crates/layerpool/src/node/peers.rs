@@ -62,7 +62,7 @@ impl GossipDirectory {
     pub fn estimate_download_path(&self, peer: NodeId) -> Option<LinkEstimate> {
         self.members.borrow().get(&peer).filter(|member| member.state == MemberState::Alive)?;
         let bits_per_second = self.estimate_download_rate(peer)?;
-        let unmeasured = LinkEstimate { bits_per_second, round_trip_microseconds: 0, loss_per_million: 0 };
+        let unmeasured = LinkEstimate { bits_per_second, ..Default::default() };
         Some(LinkEstimate { bits_per_second, ..self.estimate_hop(peer).unwrap_or(unmeasured) })
     }
 

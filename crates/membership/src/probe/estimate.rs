@@ -17,6 +17,17 @@ fn select_rank<T: Ord + Copy>(values: impl Iterator<Item = T>, get_index: fn(usi
     values.get(get_index(values.len())).copied()
 }
 
+/// The mean time by which `round_trips` exceed `typical`. The longest is left out, since a busy CPU can spoil any one.
+pub(super) fn compute_spread(round_trips: impl Iterator<Item = Duration>, typical: Duration) -> Duration {
+    let excesses = Vec::from_iter(round_trips.map(|round_trip| round_trip.saturating_sub(typical)));
+    let sum = excesses.iter().sum::<Duration>() - excesses.iter().copied().max().unwrap_or_default();
+    sum / (excesses.len() as u32).saturating_sub(1).max(1)
+}
+
+pub(super) fn count_microseconds(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
 /// Rates in bits per second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Rates {
@@ -102,7 +113,8 @@ impl PingHistory {
         let lost_count = if lost_count > 1 { lost_count } else { 0 };
         LinkEstimate {
             bits_per_second,
-            round_trip_microseconds: round_trip.as_micros().try_into().unwrap_or(u32::MAX),
+            round_trip_microseconds: count_microseconds(round_trip),
+            spread_microseconds: count_microseconds(compute_spread(self.0.iter().flatten().copied(), round_trip)),
             // A ping crosses the link twice.
             loss_per_million: (lost_count * 500_000 / self.0.len().max(MIN_LOSS_SAMPLE_COUNT)) as u32,
         }
@@ -145,7 +157,7 @@ mod tests {
     #[test]
     fn only_a_faster_wired_peer_makes_an_estimate_final() {
         let compute_rate = |bits_per_second, round_trip_microseconds| {
-            let link = Some(LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million: 0 });
+            let link = Some(LinkEstimate { bits_per_second, round_trip_microseconds, ..Default::default() });
             let peer_link = AccessLink { uplink: link, downlink: link, is_inbound_blocked: false };
             compute_rate_to_exceed(Rates { uplink: 18_000_000, downlink: 25_000_000 }, &[peer_link])
         };
@@ -161,6 +173,18 @@ mod tests {
         assert_eq!(pings.build_estimate(1).loss_per_million, 0);
         pings.record_sample(None);
         assert_eq!(pings.build_estimate(1).loss_per_million, 31_250);
+    }
+
+    #[test]
+    fn a_tail_of_round_trips_is_a_spread_and_one_long_round_trip_is_not() {
+        let mut pings = PingHistory::default();
+        let mut record_samples = |milliseconds, count| {
+            (0..count).for_each(|_| pings.record_sample(Some(Duration::from_millis(milliseconds))));
+            let estimate = pings.build_estimate(1);
+            (estimate.round_trip_microseconds, estimate.spread_microseconds)
+        };
+        let estimates = [record_samples(2, 18), record_samples(50, 1), record_samples(12, 2)];
+        assert_eq!(estimates, [(2000, 0), (2000, 0), (2000, 1000)]);
     }
 
     #[test]

@@ -220,7 +220,8 @@ impl Prober {
             |node| members.get(&node).and_then(|member| member.link.uplink).map_or(0, |link| link.loss_per_million);
         LinkEstimate {
             bits_per_second: measurement.bits_per_second,
-            round_trip_microseconds: measurement.round_trip.as_micros().try_into().unwrap_or(u32::MAX),
+            round_trip_microseconds: estimate::count_microseconds(measurement.round_trip),
+            spread_microseconds: estimate::count_microseconds(measurement.spread),
             loss_per_million: get_loss(self.driver.transport.get_node_id()).saturating_add(get_loss(to)),
         }
     }

@@ -228,8 +228,12 @@ mod tests {
 
     #[test]
     fn hop_with_measured_loss_is_lossy_at_any_rate() {
-        let link =
-            LinkEstimate { bits_per_second: 100_000_000, round_trip_microseconds: 4000, loss_per_million: 20_000 };
+        let link = LinkEstimate {
+            bits_per_second: 100_000_000,
+            round_trip_microseconds: 4000,
+            spread_microseconds: 0,
+            loss_per_million: 20_000,
+        };
         assert!(link.may_lose_packets());
         assert!(LinkEstimate { bits_per_second: 700_000_000, ..link }.may_lose_packets());
     }
@@ -237,7 +241,7 @@ mod tests {
     #[tokio::test]
     async fn fast_hop_changes_to_datagrams_after_a_lost_probe() {
         let transports = create_loopback_cluster(2).await;
-        let link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 200, loss_per_million: 0 };
+        let link = LinkEstimate { bits_per_second: 1 << 30, round_trip_microseconds: 200, ..Default::default() };
         let create_relay =
             |index: usize| DatagramRelay::create_with_sender(transports[index].clone(), Arc::new(move |_| Some(link)));
         let ((relay, sender), (mut peer, _)) = (create_relay(0), create_relay(1));

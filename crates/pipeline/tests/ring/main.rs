@@ -67,7 +67,7 @@ impl Cluster {
         let start_page_service = |(index, transport): (usize, &Transport)| {
             let store = PageStore::open_directory(&directory.path().join(index.to_string()));
             store.set_budget(u64::MAX);
-            let link = LinkEstimate { bits_per_second: 1 << 33, round_trip_microseconds: 1, loss_per_million: 0 };
+            let link = LinkEstimate { bits_per_second: 1 << 33, round_trip_microseconds: 1, ..Default::default() };
             PageService::start_service(Arc::new(store), transport.clone(), Box::new(move |_| Some(link))).unwrap()
         };
         let page_services: Vec<_> = transports.iter().enumerate().map(start_page_service).collect();
@@ -75,7 +75,12 @@ impl Cluster {
         let start_host = |(transport, page_service): (&Transport, &Arc<PageService>)| {
             let isa = *Isa::list_supported().collect::<Vec<_>>().choose(random).unwrap();
             // Half of the nodes send datagrams. With so short a round trip, some frames also follow on the connection.
-            let lossy_link = LinkEstimate { bits_per_second: 1 << 20, round_trip_microseconds: 1, loss_per_million: 1 };
+            let lossy_link = LinkEstimate {
+                bits_per_second: 1 << 20,
+                round_trip_microseconds: 1,
+                spread_microseconds: 0,
+                loss_per_million: 1,
+            };
             let link = random.random_bool(0.5).then_some(lossy_link);
             let compute = ComputeThread::start_threads(random.random_range(1..=3), isa).unwrap();
             compute_threads.push(compute.clone());

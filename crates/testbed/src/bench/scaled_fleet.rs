@@ -43,6 +43,7 @@ pub fn scale_to_model(fleet: &mut Fleet, profile: &ModelProfile, session_count: 
         link.min_bits_per_second = link.min_bits_per_second.map(scale_rate);
         link.delay_microseconds = (f64::from(link.delay_microseconds) * time_factor) as u32;
         link.jitter_microseconds = (f64::from(link.jitter_microseconds) * time_factor) as u32;
+        link.spread_microseconds = (f64::from(link.spread_microseconds) * time_factor) as u32;
     };
     fleet.machines.iter_mut().flat_map(|machine| &mut machine.links).for_each(scale_link);
     for segment in &mut fleet.segments {

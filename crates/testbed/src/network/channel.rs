@@ -17,6 +17,8 @@ pub struct ChannelParameters {
     pub min_bits_per_second: Option<u64>,
     pub delay: Duration,
     pub jitter: Duration,
+    /// The mean of an exponentially distributed further delay.
+    pub spread: Duration,
     pub loss_per_million: u32,
 }
 
@@ -62,7 +64,7 @@ impl Channel {
     /// Queues `frame`, unless it is lost or the queue is full.
     pub fn enqueue_frame(&mut self, frame: &[u8], airtime: Option<&mut Airtime>, now: Instant) {
         self.update_rate(now);
-        let ChannelParameters { delay, jitter, loss_per_million, .. } = self.parameters;
+        let ChannelParameters { delay, jitter, spread, loss_per_million, .. } = self.parameters;
         let limit_bytes = (QUEUE_DURATION + delay + jitter).as_secs_f64() * self.current_bits_per_second as f64 / 8.0;
         if self.queued_bytes > MIN_QUEUE_BYTES.max(limit_bytes as u64)
             || self.random.random_ratio(loss_per_million, 1_000_000)
@@ -75,7 +77,9 @@ impl Channel {
             airtime.idle_at = airtime.idle_at.max(now) + get_duration(airtime.bits_per_second);
             self.idle_at = self.idle_at.max(airtime.idle_at);
         }
-        self.queue.push_back((self.idle_at + delay + jitter.mul_f64(self.random.random()), frame.to_vec()));
+        let fraction: f64 = self.random.random();
+        let variable_delay = jitter.mul_f64(fraction) + spread.mul_f64((1.0 - fraction).recip().ln());
+        self.queue.push_back((self.idle_at + delay + variable_delay, frame.to_vec()));
         self.queued_bytes += frame.len() as u64;
     }
 
@@ -113,6 +117,7 @@ mod tests {
         min_bits_per_second: None,
         delay: Duration::from_millis(5),
         jitter: Duration::ZERO,
+        spread: Duration::ZERO,
         loss_per_million: 0,
     };
 

@@ -9,6 +9,7 @@ pub fn needs_relay(link: &Link) -> bool {
     link.min_bits_per_second.is_some()
         || link.delay_microseconds > 0
         || link.jitter_microseconds > 0
+        || link.spread_microseconds > 0
         || link.loss_per_million > 0
 }
 
@@ -19,6 +20,7 @@ pub fn list_channel_parameters(link: &Link) -> [ChannelParameters; 2] {
         min_bits_per_second: link.min_bits_per_second,
         delay: Duration::from_micros(link.delay_microseconds.into()),
         jitter: Duration::from_micros(link.jitter_microseconds.into()),
+        spread: Duration::from_micros(link.spread_microseconds.into()),
         loss_per_million: link.loss_per_million,
     })
 }
