@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use layerpool_chat::{ChatInput, ChatTemplate};
-use layerpool_engine::{ComputePool, Isa, RecordedAnswer, StreamingReference};
+use layerpool_engine::{ComputePool, Isa, RecordedAnswer, Sampler, StreamingReference};
 use layerpool_model::ModelFile;
 use layerpool_tokenizer::Tokenizer;
-use layerpool_types::{GenerationRequest, SamplingParameters};
+use layerpool_types::{DraftOutcome, GenerationRequest, SamplingParameters};
 use serde::Deserialize;
 use std::path::Path;
 
@@ -44,25 +44,33 @@ pub fn read_answers(path: &Path, model: &ModelFile) -> Result<Vec<RecordedAnswer
     read_lines().with_context(|| format!("cannot read the answers in {}", path.display()))
 }
 
-/// Returns the acceptance of each of `drafters`. At each position of `answers`, all models see only the earlier tokens.
-pub fn measure_acceptance(model: &ModelFile, drafters: &[ModelFile], answers: &[RecordedAnswer]) -> Result<Vec<f64>> {
+pub fn compute_acceptance(outcomes: &[DraftOutcome]) -> f64 {
+    outcomes.iter().filter(|outcome| outcome.is_match).count() as f64 / outcomes.len() as f64
+}
+
+/// Returns the outcomes of each of `drafters`. At each position of `answers`, all models see only the earlier tokens.
+pub fn measure_outcomes(
+    model: &ModelFile,
+    drafters: &[ModelFile],
+    answers: &[RecordedAnswer],
+) -> Result<Vec<Vec<DraftOutcome>>> {
     ensure!(!answers.is_empty(), "there is no recorded answer");
     let thread_count = (std::thread::available_parallelism()?.get() / (drafters.len() + 1)).max(1);
     let sample_tokens = |model| {
         let pool = ComputePool::new(thread_count, Isa::detect_best())?;
         let mut reference = StreamingReference { model, pool, max_activation_bytes: MAX_ACTIVATION_BYTES };
-        let samples = reference.sample_all_positions(&Vec::from_iter(answers), |_| {})?;
-        anyhow::Ok(Vec::from_iter(samples.iter().flatten().map(|token| token.id)))
+        let draft_token = |sampler: &mut Sampler, logits: &[f32], position| sampler.draft_token(logits, position, &[]);
+        anyhow::Ok(reference.sample_all_positions(&Vec::from_iter(answers), |_| {}, draft_token)?.concat())
     };
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(drafters.iter().map(|drafter| scope.spawn(move || sample_tokens(drafter))));
         let expected = sample_tokens(model)?;
-        let compute_acceptance = |drafts: Vec<u32>| {
-            drafts.iter().zip(&expected).filter(|(draft, token)| draft == token).count() as f64 / expected.len() as f64
+        let compare_drafts = |drafts: Vec<(u32, f32)>| {
+            let pairs = drafts.into_iter().zip(&expected);
+            pairs
+                .map(|((draft, confidence), &(token, _))| DraftOutcome { confidence, is_match: draft == token })
+                .collect()
         };
-        threads
-            .into_iter()
-            .map(|thread| thread.join().expect("sampling does not panic").map(compute_acceptance))
-            .collect()
+        threads.into_iter().map(|thread| thread.join().expect("sampling does not panic").map(compare_drafts)).collect()
     })
 }

@@ -3,12 +3,14 @@
 
 mod acceptance;
 mod conversion;
+mod replay;
 #[cfg(test)]
 mod tests;
 mod widening;
 
-pub use acceptance::{measure_acceptance, read_answers};
+pub use acceptance::{compute_acceptance, measure_outcomes, read_answers};
 pub use conversion::convert_checkpoint;
+pub use replay::build_replay;
 pub use widening::{WideningOptions, widen_model};
 
 use layerpool_kernels::TensorType;

@@ -88,6 +88,7 @@ fn acceptance_is_one_for_the_same_function_and_low_for_other_weights() {
     let tokens = generate_tokens(&other).iter().map(|token| token.id).collect();
     let (drafters, answers) =
         ([spec.open_model().unwrap(), other], [RecordedAnswer { request: create_request(), tokens }]);
-    let acceptances = measure_acceptance(&spec.open_model().unwrap(), &drafters, &answers).unwrap();
+    let outcomes = measure_outcomes(&spec.open_model().unwrap(), &drafters, &answers).unwrap();
+    let acceptances = Vec::from_iter(outcomes.iter().map(|outcomes| compute_acceptance(outcomes)));
     assert!(acceptances[0] == 1.0 && acceptances[1] < 0.4, "{acceptances:?}");
 }

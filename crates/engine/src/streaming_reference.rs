@@ -5,7 +5,7 @@
 //! answer.
 
 use crate::error::ensure_argument;
-use crate::{ComputePool, EngineError, Segment, StageModel, load_shard};
+use crate::{ComputePool, EngineError, Sampler, Segment, StageModel, load_shard};
 use layerpool_model::ModelFile;
 use layerpool_types::{GenerationRequest, ModelProfile, PAGE_TOKENS, SampledToken, ShardKey, Share};
 use std::sync::Arc;
@@ -94,7 +94,7 @@ impl StreamingReference<'_> {
         answers: &[&RecordedAnswer],
         report_progress: impl FnMut(f64),
     ) -> Result<Vec<Vec<SampledToken>>, EngineError> {
-        let mut all_samples = self.sample_all_positions(answers, report_progress)?;
+        let mut all_samples = self.sample_all_positions(answers, report_progress, Sampler::sample_token)?;
         for (samples, answer) in all_samples.iter_mut().zip(answers) {
             let equal_count = samples.iter().zip(&answer.tokens).take_while(|(sample, id)| sample.id == **id).count();
             samples.truncate(equal_count + 1);
@@ -102,13 +102,14 @@ impl StreamingReference<'_> {
         Ok(all_samples)
     }
 
-    /// For each position of each answer, returns the token that its request samples after the recorded ones. Penalties
-    /// count the earlier samples.
-    pub fn sample_all_positions(
+    /// For each position of each answer, returns what `sample_logits` makes of the request's sampler, the logits after the
+    /// recorded tokens, and the position.
+    pub fn sample_all_positions<Sample: Clone>(
         &mut self,
         answers: &[&RecordedAnswer],
         mut report_progress: impl FnMut(f64),
-    ) -> Result<Vec<Vec<SampledToken>>, EngineError> {
+        sample_logits: fn(&mut Sampler, &[f32], u32) -> Sample,
+    ) -> Result<Vec<Vec<Sample>>, EngineError> {
         ensure_argument!(answers.iter().all(|answer| !answer.request.prompt.is_empty()), "a prompt has no token");
         let config = &self.model.get_header().config;
         let passes = split_passes(
@@ -128,7 +129,8 @@ impl StreamingReference<'_> {
                 self.load_stage(ShardKey::Head, 1)?.with_vocabulary(&self.model.get_metadata().vocabulary)?;
             for (sequence, rows) in sequences.iter().zip(&activations) {
                 let rows = &rows[(sequence.prompt_length - 1 - sequence.start_position) * config.get_row_width()..];
-                samples[sequence.answer_index] = self.sample_rows(&mut head, answers[sequence.answer_index], rows)?;
+                samples[sequence.answer_index] =
+                    self.sample_rows(&mut head, answers[sequence.answer_index], rows, sample_logits)?;
             }
         }
         Ok(samples)
@@ -175,17 +177,18 @@ impl StreamingReference<'_> {
     }
 
     /// `rows` starts with the last row of the prompt.
-    fn sample_rows(
+    fn sample_rows<Sample>(
         &mut self,
         head: &mut StageModel,
         answer: &RecordedAnswer,
         rows: &[f32],
-    ) -> Result<Vec<SampledToken>, EngineError> {
+        sample_logits: fn(&mut Sampler, &[f32], u32) -> Sample,
+    ) -> Result<Vec<Sample>, EngineError> {
         let rows: Vec<&[f32]> = rows.chunks_exact(head.get_row_width()).collect();
         let mut sampler = head.create_sampler(answer.request.sampling.clone());
         let mut samples = Vec::new();
         head.compute_logits(&mut self.pool, &rows, |index, logits| {
-            samples.push(sampler.sample_token(logits, (answer.request.prompt.len() + index) as u32));
+            samples.push(sample_logits(&mut sampler, logits, (answer.request.prompt.len() + index) as u32));
         })?;
         Ok(samples)
     }

@@ -3,7 +3,9 @@
 use super::{Repository, hugging_face};
 use layerpool_model::error::{invalid, require};
 use layerpool_model::file_set::{LocalVariant, read_local_model};
-use layerpool_model::{ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, Result};
+use layerpool_model::{
+    ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, ReplayFile, Result,
+};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,8 +19,14 @@ const DEFAULT_HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ModelSource {
     Path(PathBuf),
-    Hub { repository: String, revision: Option<String>, quantization: Option<String> },
+    Hub {
+        repository: String,
+        revision: Option<String>,
+        quantization: Option<String>,
+    },
     Synthetic(PresetVariant),
+    /// `replay:FILE`, a draft model for benchmarks.
+    Replay(PathBuf),
 }
 
 impl std::str::FromStr for ModelSource {
@@ -29,6 +37,7 @@ impl std::str::FromStr for ModelSource {
         let (scheme, rest) = text.trim().split_once(':').unwrap_or_default();
         match scheme.to_lowercase().as_str() {
             "synthetic" => Ok(Self::Synthetic(rest.parse()?)),
+            "replay" => Ok(Self::Replay(rest.into())),
             "hf" => parse_hub_source(rest).ok_or_else(|| invalid!("{text:?} is not hf:OWNER/REPO[@REVISION][:QUANT]")),
             "http" | "https" => Err(invalid!("{text:?} is a URL; name a hub model as hf:OWNER/REPO[:QUANT]")),
             _ => Ok(Self::Path(text.into())),
@@ -58,6 +67,7 @@ impl fmt::Display for ModelSource {
         match self {
             Self::Path(path) => path.display().fmt(formatter),
             Self::Synthetic(variant) => write!(formatter, "synthetic:{variant}"),
+            Self::Replay(path) => write!(formatter, "replay:{}", path.display()),
             Self::Hub { repository, revision, quantization } => {
                 write!(formatter, "hf:{repository}")?;
                 revision.iter().try_for_each(|revision| write!(formatter, "@{revision}"))?;
@@ -145,6 +155,7 @@ pub fn verify_cached_files(source: &ModelSource, cache: &ModelCache) -> Result<O
 pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
     let (model, version) = match source {
         ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
+        ModelSource::Replay(path) => ReplayFile::open_model(path)?,
         ModelSource::Path(path) => read_local_model(path, cache.local_variant.as_ref())?,
         ModelSource::Hub { repository, revision, quantization } => {
             let repository = Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?;

@@ -102,8 +102,15 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     let header = ModelHeader { name, config, shards, metadata_bytes: 0 };
     let chat_template = chat_templates.remove(DEFAULT_TEMPLATE_NAME);
     let (named_chat_templates, embedding_settings) = (chat_templates, Default::default());
-    let mut metadata =
-        ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling, embedding_settings };
+    let mut metadata = ModelMetadata {
+        header,
+        vocabulary,
+        chat_template,
+        named_chat_templates,
+        sampling,
+        embedding_settings,
+        draft_replay: None,
+    };
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(ModelFile::new(metadata, extents).with_former_defaults(former_defaults))

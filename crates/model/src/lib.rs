@@ -46,5 +46,5 @@ pub use metadata::{MetadataEncoding, ModelMetadata};
 pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use sampling::SamplingDefaults;
-pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec, write_generated_file};
+pub use synthetic::{LatentShape, Preset, PresetVariant, ReplayFile, SyntheticSpec, write_generated_file};
 pub use vision::{IDEFICS_BOUNDARY, TOWER_ROPE_BASE, VisionConfig};

@@ -11,6 +11,7 @@ use crate::error::invalid;
 use crate::safetensors::{ENCODER_NAME, deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
 use crate::{EmbeddingSettings, ModelError, ModelHeader, Result, SamplingDefaults};
 use layerpool_tokenizer::{Alphabet, QWEN2_PATTERN, QWEN35_PATTERN, SpacePrefix, Vocabulary};
+use layerpool_types::DraftReplay;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
@@ -31,6 +32,9 @@ pub struct ModelMetadata {
     pub sampling: SamplingDefaults,
     #[serde(default, skip_serializing_if = "EmbeddingSettings::is_default")]
     pub embedding_settings: EmbeddingSettings,
+    /// Only a `replay:` source has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft_replay: Option<DraftReplay>,
 }
 
 /// A metadata shard that a manifest may name for a model's files.

@@ -7,7 +7,7 @@ use crate::progress::map_in_parallel;
 use crate::{
     FormerDefaults, MetadataEncoding, ModelConfig, ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo,
 };
-use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSource};
+use layerpool_types::{ContentHash, DraftReplay, Manifest, ShardKey, ShardManifest, ShardSource};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -87,6 +87,13 @@ impl ModelFile {
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.
     pub fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
         Self { metadata: OnceLock::new(), manifest_cache: Some((cache_directory.join("manifests"), version)), ..self }
+    }
+
+    pub(crate) fn with_draft_replay(mut self, replay: DraftReplay) -> Self {
+        let mut metadata = ModelMetadata { draft_replay: Some(replay), ..self.get_metadata().clone() };
+        metadata.update_size();
+        self.shards.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
+        Self::new(metadata, self.shards)
     }
 
     /// The model that the same files would give if they lacked the prediction layer.

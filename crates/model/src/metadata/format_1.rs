@@ -212,6 +212,7 @@ pub fn decode_stream(reader: impl Read, byte_count: usize) -> Result<ModelMetada
         named_chat_templates: extension.named_chat_templates,
         sampling: convert_fields(&extension.sampling)?,
         embedding_settings: Default::default(),
+        draft_replay: None,
     })
 }
 

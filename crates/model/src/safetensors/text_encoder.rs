@@ -131,8 +131,15 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     };
     let header = ModelHeader { name: name.into(), config, shards, metadata_bytes: 0 };
     let (chat_template, named_chat_templates, sampling) = Default::default();
-    let mut metadata =
-        ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling, embedding_settings };
+    let mut metadata = ModelMetadata {
+        header,
+        vocabulary,
+        chat_template,
+        named_chat_templates,
+        sampling,
+        embedding_settings,
+        draft_replay: None,
+    };
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(Some(ModelFile::new(metadata, extents)))

@@ -5,10 +5,12 @@
 
 mod k_quants;
 mod presets;
+mod replay;
 mod variant;
 mod weights;
 
 pub use presets::Preset;
+pub use replay::ReplayFile;
 pub use variant::PresetVariant;
 
 use crate::architecture::{Architecture, find_architecture};

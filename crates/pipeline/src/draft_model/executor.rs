@@ -10,6 +10,7 @@ use crate::{
     stage::statistics::Statistics,
 };
 use layerpool_engine::{ComputePool, EngineError, Sampler, Segment};
+use layerpool_types::DraftReplay;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tokio::sync::mpsc;
 
@@ -23,6 +24,8 @@ pub enum DraftTask {
 
 struct StreamState {
     sampler: Sampler,
+    seed: u64,
+    output_start: usize,
     /// Of the rows that are between two layers.
     activations: Vec<f32>,
 }
@@ -33,11 +36,17 @@ pub struct DraftExecutor {
     streams: BTreeMap<DraftStreamId, StreamState>,
     links: BTreeMap<u64, mpsc::UnboundedSender<(RequestId, DraftRun)>>,
     statistics: Arc<Statistics>,
+    replay: Option<DraftReplay>,
 }
 
 impl DraftExecutor {
     pub fn new(resources: StageResources, scheduler: DraftScheduler, statistics: Arc<Statistics>) -> Self {
-        Self { resources, scheduler, streams: BTreeMap::new(), links: BTreeMap::new(), statistics }
+        Self { resources, scheduler, streams: BTreeMap::new(), links: BTreeMap::new(), statistics, replay: None }
+    }
+
+    /// For benchmarks: the model is computed as usual, and `replay` replaces its drafts.
+    pub fn with_replay(self, replay: Option<DraftReplay>) -> Self {
+        Self { replay, ..self }
     }
 
     pub fn has_work(&self) -> bool {
@@ -78,8 +87,9 @@ impl DraftExecutor {
         let output_tokens = match &command {
             DraftCommand::Open(stream) => {
                 let sampler = Sampler::new(stream.sampling.clone(), None);
-                self.streams.insert(id, StreamState { sampler, activations: Vec::new() });
-                stream.tokens.get(stream.output_start..).unwrap_or_default()
+                let (seed, output_start) = (stream.sampling.seed, stream.output_start.min(stream.tokens.len()));
+                self.streams.insert(id, StreamState { sampler, seed, output_start, activations: Vec::new() });
+                &stream.tokens[output_start..]
             }
             DraftCommand::Advance(tokens, _) => tokens,
             DraftCommand::Close => {
@@ -122,7 +132,11 @@ impl DraftExecutor {
         model.compute_logits(pool, &rows, |index, logits| {
             let id @ (link, request_id) = ids[index];
             let (tokens, drafts) = self.scheduler.get_tokens(id);
-            let (token, confidence) = self.streams[&id].sampler.draft_token(logits, tokens.len() as u32, drafts);
+            let StreamState { sampler, seed, output_start, .. } = &self.streams[&id];
+            let (mut token, mut confidence) = sampler.draft_token(logits, tokens.len() as u32, drafts);
+            if let Some(replay) = &self.replay {
+                (token, confidence) = replay.draft_token(*seed, &tokens[*output_start..]).unwrap_or((token, 0.0));
+            }
             _ = self.links[&link].send((request_id, self.scheduler.record_draft(id, Draft { token, confidence })));
         })
     }

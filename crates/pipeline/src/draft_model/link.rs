@@ -13,7 +13,7 @@ use crate::{
     stage::{StageCommand, statistics::Statistics},
 };
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ContentHash, ModelProfile, NodeId};
+use layerpool_types::{ContentHash, DraftReplay, ModelProfile, NodeId};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
@@ -52,9 +52,10 @@ impl DraftHost {
         (model, profile): (ContentHash, &ModelProfile),
         page_count: u32,
         resources: StageResources,
+        replay: Option<DraftReplay>,
     ) -> RunningDrafter<'_> {
         let scheduler = DraftScheduler::new(profile, crate::get_page_format(model), page_count);
-        let executor = DraftExecutor::new(resources, scheduler, self.statistics.clone());
+        let executor = DraftExecutor::new(resources, scheduler, self.statistics.clone()).with_replay(replay);
         self.compute.send_command(Command::SetDrafter(Some(Box::new(executor))));
         self.loaded_model.send_replace(Some(model));
         RunningDrafter(self)

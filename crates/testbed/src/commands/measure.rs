@@ -1,12 +1,12 @@
 //! `testbed measure`: the benchmark's scenarios against a server that runs elsewhere, such as on separate machines.
 
 use super::RemoteOptions;
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_testbed::bench::{PooledRoofline, Scenario, ScenarioOptions, ScenarioTarget, read_model_profile};
-use layerpool_testbed::load::write_json_lines;
+use layerpool_testbed::load::{RequestRecord, write_json_lines};
 use layerpool_testbed::{ClusterOptions, Reference, Testbed, TestbedOptions};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 #[command(mut_arg("isolation", |argument| argument.default_value("loopback")))]
@@ -25,6 +25,9 @@ pub struct MeasureOptions {
     /// Write the untimed requests of real-chat to this file, for `bench-model replay`
     #[arg(long = "record-untimed", value_name = "FILE")]
     untimed_record_path: Option<PathBuf>,
+    /// Fail unless the timed requests, answers and log-probabilities equal those in this file of an earlier --record
+    #[arg(long = "compare-with", value_name = "FILE")]
+    expected_record_path: Option<PathBuf>,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -41,6 +44,7 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         context_tokens: options.cluster.context_tokens,
         seed: options.testbed.seed,
     };
+    let expected_records = options.expected_record_path.as_deref().map(read_records).transpose()?;
     target.wait_for_backups().await?;
     let mut all_records = Vec::new();
     for scenario in options.scenarios {
@@ -62,13 +66,35 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
             println!("    {}", status.describe_state());
         }
     }
-    if let Some(path) = &options.record_path {
+    if let Some(expected_records) = expected_records {
+        compare_records(&all_records, &expected_records)?;
+        println!("all {} requests equal the earlier record", all_records.len());
+    } else if let Some(path) = &options.record_path {
         println!("to check: layerpool reference --model {} --check {}", options.cluster.model, path.display());
     } else if !options.is_peer {
         // The testbed only runs the reference.
         let testbed = Testbed::create_for_fleet(Fleet::load_studio(), &options.testbed)?;
         Reference::start_processes(&testbed, &options.cluster, 2).await?.verify_records(&all_records).await?;
         println!("all {} requests equal the reference", all_records.len());
+    }
+    Ok(())
+}
+
+fn read_records(path: &Path) -> Result<Vec<RequestRecord>> {
+    let read_lines =
+        || std::fs::read_to_string(path)?.lines().map(|line| Ok(serde_json::from_str(line)?)).collect::<Result<_>>();
+    read_lines().with_context(|| format!("cannot read the records in {}", path.display()))
+}
+
+/// `expected_records` may have further requests, of other scenarios.
+fn compare_records(records: &[RequestRecord], expected_records: &[RequestRecord]) -> Result<()> {
+    for (index, record) in records.iter().enumerate() {
+        let expected = expected_records.iter().find(|expected| expected.request == record.request);
+        let expected = expected.with_context(|| format!("request {index} is not in the file of --compare-with"))?;
+        ensure!(
+            (&record.text, &record.logprobs) == (&expected.text, &expected.logprobs),
+            "the answer to request {index} differs from that in the file of --compare-with"
+        );
     }
     Ok(())
 }

@@ -118,6 +118,7 @@ impl ModelOptions {
 pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
     Ok(match source {
         ModelSource::Path(path) => ModelSource::Path(std::path::absolute(path)?).to_string(),
+        ModelSource::Replay(path) => ModelSource::Replay(std::path::absolute(path)?).to_string(),
         _ => source.to_string(),
     })
 }

@@ -19,7 +19,7 @@ use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{LoadedEncoder, StageResources};
 use layerpool_planner::{MemoryCheck, check_chain, compute_vocabulary_bytes, get_share_resident_bytes};
 use layerpool_store::Priority;
-use layerpool_types::{ModelProfile, Stage};
+use layerpool_types::{DraftReplay, ModelProfile, Stage};
 use std::{convert::Infallible, io, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -56,6 +56,7 @@ struct FetchedModel {
     profile: Arc<ModelProfile>,
     /// Kept while a chain serves, so that the API and later chains share its vocabulary. A drafter needs none.
     metadata: Option<Arc<ModelMetadata>>,
+    draft_replay: Option<DraftReplay>,
 }
 
 pub(super) struct Attempt {
@@ -124,7 +125,7 @@ impl Attempt {
         }
         let metadata = supply.fetch_metadata(chain.model).await?;
         let (header, profile) = (Arc::new(metadata.header.clone()), build_profile(&metadata.header)?);
-        let metadata = is_chain.then_some(metadata);
+        let (draft_replay, metadata) = (metadata.draft_replay.clone(), is_chain.then_some(metadata));
         match is_chain {
             true => check_chain(&profile, chain, MemoryCheck::LayersOnly)?,
             false => layerpool_platform::release_free_heap(),
@@ -134,7 +135,7 @@ impl Attempt {
             |done_bytes, total_bytes| self.events.send_event(Event::FetchProgress { done_bytes, total_bytes });
         let (keys, slices) = list_required_parts(&header, chain, self.worker.context.get_id());
         supply.exchange.fetch_parts(chain.model, (&keys, &slices), priority, report_progress).await?;
-        Ok(FetchedModel { header, profile: profile.into(), metadata })
+        Ok(FetchedModel { header, profile: profile.into(), metadata, draft_replay })
     }
 
     async fn check_paths(&self, effects: &mut Effects) -> anyhow::Result<Infallible> {
@@ -206,7 +207,8 @@ impl Attempt {
         let (Worker { context, host, .. }, chain) = (&*self.worker, &self.assignment.chain);
         let TaskId::Chain(id) = self.assignment.id else {
             let resources = self.build_resources(model, &chain.stages[0], shards).await?;
-            let drafter = host.drafts.start_drafter((chain.model, &model.profile), chain.slot_count, resources);
+            let replay = model.draft_replay.clone();
+            let drafter = host.drafts.start_drafter((chain.model, &model.profile), chain.slot_count, resources, replay);
             return serve_drafts(self, || drafter.has_link()).await;
         };
         if model.header.config.text_encoder.is_some() {
