@@ -29,6 +29,16 @@ pub enum ModelSource {
     Replay(PathBuf),
 }
 
+impl ModelSource {
+    /// The local file or directory that the source reads.
+    pub fn get_path_mut(&mut self) -> Option<&mut PathBuf> {
+        match self {
+            Self::Path(path) | Self::Replay(path) => Some(path),
+            Self::Hub { .. } | Self::Synthetic(_) => None,
+        }
+    }
+}
+
 impl std::str::FromStr for ModelSource {
     type Err = ModelError;
 

@@ -150,7 +150,12 @@ impl Backend for Node {
             }
             AdminCommand::SetModel { source, sessions, context_tokens, draft } => {
                 // A draft model's path is valid only on this machine.
-                let has_path = draft.as_ref().is_some_and(|draft| std::path::Path::new(draft).is_absolute());
+                let mut draft_source =
+                    draft.as_ref().and_then(|draft| draft.parse::<layerpool_hub::ModelSource>().ok());
+                let has_path = draft_source
+                    .as_mut()
+                    .and_then(|source| source.get_path_mut())
+                    .is_some_and(|path| path.is_absolute());
                 match start_options::find_requester(&self.context).filter(|_| source.is_none() && !has_path) {
                     Some(node) => {
                         start_options::send_options(&self.context, node, (sessions, context_tokens, draft)).await

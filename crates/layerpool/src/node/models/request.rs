@@ -116,11 +116,11 @@ impl ModelOptions {
 
 /// The text under which `source` is found again from any working directory.
 pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
-    Ok(match source {
-        ModelSource::Path(path) => ModelSource::Path(std::path::absolute(path)?).to_string(),
-        ModelSource::Replay(path) => ModelSource::Replay(std::path::absolute(path)?).to_string(),
-        _ => source.to_string(),
-    })
+    let mut source = source.clone();
+    if let Some(path) = source.get_path_mut() {
+        *path = std::path::absolute(&path)?;
+    }
+    Ok(source.to_string())
 }
 
 /// The value of `ModelOptions::draft` for the text of `--draft`.
