@@ -38,6 +38,7 @@ pub async fn get_metrics(
         ("epoch", "The newest plan that has activated", status.epoch),
         ("slots", "Session slots of the serving chains", serving_chains.map(|chain| u64::from(chain.slot_count)).sum()),
         ("shortfall_bytes", "Memory that the pool lacks for the model", status.shortfall_bytes),
+        ("on_disk_bytes", "Experts that are read from disk", status.expert_paging.map_or(0, |cost| cost.on_disk_bytes)),
         ("alive_members", "Members that answer", count_members(MemberState::Alive)),
         ("suspect_members", "Members that have missed a probe", count_members(MemberState::Suspect)),
         ("dead_members", "Members that are down", count_members(MemberState::Dead)),

@@ -11,6 +11,9 @@ pub struct ClusterStatus {
     pub explanation: String,
     /// Memory that the pool lacks for the model; zero when it fits.
     pub shortfall_bytes: u64,
+    /// Present while an active chain reads experts from disk.
+    #[serde(default)]
+    pub expert_paging: Option<layerpool_types::PagingCost>,
     /// The budgets of the running nodes, without the memory that their owners have taken back.
     #[serde(default)]
     pub pooled_bytes: u64,
@@ -87,6 +90,8 @@ pub struct MemberStatus {
     pub version: String,
     pub availability: layerpool_types::Availability,
     pub disk_budget_bytes: u64,
+    #[serde(default)]
+    pub disk_read_bytes_per_second: Option<u64>,
     pub compute_speed: Option<layerpool_types::ComputeSpeed>,
     /// The part of `compute_speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
@@ -151,6 +156,9 @@ pub struct StageStatus {
     #[serde(default)]
     pub has_prediction_layer: bool,
     pub weight_bytes: u64,
+    /// The further weights, all of them experts, that the stage reads from disk.
+    #[serde(default)]
+    pub on_disk_bytes: u64,
     pub cache_bytes: u64,
     pub scratch_bytes: u64,
     /// The hop to the next stage; for the last stage, back to the first.
@@ -191,6 +199,9 @@ pub struct LossCoverage {
     /// The pages among `missing_bytes`.
     #[serde(default)]
     pub missing_page_bytes: u64,
+    /// The experts that this chain would read from disk.
+    #[serde(default)]
+    pub on_disk_bytes: u64,
 }
 
 impl LossCoverage {

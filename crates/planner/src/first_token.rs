@@ -2,7 +2,7 @@
 
 use crate::{Pool, Workload, cost::HopCost, pass_time::Batch};
 use layerpool_types::{
-    ChunkCost, EXCHANGE_SECONDS_PER_VALUE, PACKED_SUM_FRACTION, ShardKey, Stage, count_active_chunks,
+    ChunkCost, EXCHANGE_SECONDS_PER_VALUE, PACKED_SUM_FRACTION, ShardKey, ShardProfile, Stage, count_active_chunks,
     count_session_chunks, count_window_rows, list_group_speeds, list_groups,
 };
 use std::collections::VecDeque;
@@ -60,7 +60,12 @@ pub fn predict_first_token_seconds(
             // The chunk passes from member to member.
             time +=
                 inner_hops.iter().map(|hop| chunk.row_count * hop.transfer_seconds + hop.delay_seconds).sum::<f64>();
-            let busy_seconds: f64 = members[0].get_layers().map(compute_seconds).sum();
+            let estimate_disk_seconds = |member: &Stage| {
+                let experts = ShardProfile { expert_bytes: member.get_on_disk_bytes(), ..ShardProfile::default() };
+                chunk.count_weight_bytes(&experts) / pool.nodes[&member.node].get_disk_read_rate() as f64
+            };
+            let busy_seconds = members[0].get_layers().map(compute_seconds).sum::<f64>()
+                + members.iter().map(estimate_disk_seconds).fold(0.0, f64::max);
             // Each of a layer's two blocks ends in a reduce-scatter and an all-gather.
             let phase_count = 4.0 * f64::from(members[0].layer_count);
             let sent_rows = PACKED_SUM_FRACTION * chunk.row_count * inner_hops.len() as f64 / members.len() as f64;

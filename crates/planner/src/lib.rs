@@ -62,7 +62,7 @@ pub use first_token::predict_first_token_seconds;
 pub use inputs::*;
 pub use memory::*;
 pub use objective::compute_wait_seconds;
-pub use paging::PagingPolicy;
+pub use paging::{PagingPolicy, assess_paging};
 pub use pass_time::estimate_layer_seconds;
 pub use penalty::{IMPROVEMENT_PENALTY_LIMIT, PolicyState};
 pub use policy::{Planner, estimate_transfer_seconds};

@@ -2,23 +2,24 @@
 //! a part of their disks. `journal/paged-plans.md` has the options.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Inputs, PolicyState, PoolNode,
+    ChainLayout, Change, ChangeKind, CurrentChain, Inputs, PolicyState, Pool, PoolNode, Workload,
     capacity::Capacity,
     compute_stage_overhead_bytes,
     context::{Context, Host, list_nodes},
     cost::Load,
     forced::check_budgets,
-    get_usable_bytes, list_hops,
+    get_required_budget_bytes, get_usable_bytes, list_hops,
     objective::Horizon,
     page_stage,
     penalty::RESTORATION_PENALTY_LIMIT,
     policy::Proposal,
+    predict_tokens_per_second,
     repair::build_shifting_hosts,
     replicas::search_plan,
     search::{SearchOptions, search_chain, shortlist_hosts},
     sum_assigned_bytes,
 };
-use layerpool_types::{ChainId, ChainPhase, NodeId, Share, Stage, format_size};
+use layerpool_types::{ChainId, ChainPhase, NodeId, PagingCost, Share, Stage, format_size};
 use std::{collections::BTreeSet, ops::Range, slice::from_ref};
 
 /// Of the memory that a chain would need without its disks. It covers a pool that is 25% short, with the part of each
@@ -188,6 +189,22 @@ pub(crate) fn propose_paged_restoration(state: &PolicyState, now_ms: u64, inputs
     let layout = search_paged_chain(&context, &hosts, slot_count, (Horizon::PLAN, MOVEMENT_SURCHARGE))?;
     let reason = format!("the pool has room for all {slot_count} slots");
     Some(Proposal { kind: ChangeKind::Restoration, replaced: vec![0], added: vec![layout], reason })
+}
+
+/// `None` if `layouts` have no experts on disk.
+pub fn assess_paging(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> Option<PagingCost> {
+    let on_disk_bytes = Some(layouts.iter().map(ChainLayout::sum_on_disk_bytes).sum()).filter(|&bytes| bytes > 0)?;
+    let (mut paged_rate, mut resident_rate) = (0.0, 0.0);
+    for ChainLayout { slot_count, stages } in layouts {
+        let resident = Vec::from_iter(stages.iter().map(|stage| Stage { expert_paging: None, ..stage.clone() }));
+        paged_rate += predict_tokens_per_second(workload, pool, stages, *slot_count);
+        resident_rate += predict_tokens_per_second(workload, pool, &resident, *slot_count);
+    }
+    Some(PagingCost {
+        on_disk_bytes,
+        missing_memory_bytes: get_required_budget_bytes(on_disk_bytes),
+        speed_fraction: Some(paged_rate / resident_rate).filter(|fraction| fraction.is_finite()),
+    })
 }
 
 /// What a change's reason says about the experts of `layouts`.

@@ -45,6 +45,8 @@ pub struct FailureOutcome {
     pub tokens_per_second: f64,
     pub transfer_bytes: u64,
     pub transfer_seconds: f64,
+    /// The experts that the remaining chains read from disk.
+    pub on_disk_bytes: u64,
 }
 
 /// Plans the replacement for the failure of `node` while streams run. Takes milliseconds, so call it only after the plan
@@ -72,6 +74,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
         tokens_per_second: context.sum_throughput(&remaining) / f64::from(inputs.workload.session_count),
         transfer_bytes: context.sum_missing_bytes(&repaired),
         transfer_seconds: context.estimate_transfer_seconds(&repaired),
+        on_disk_bytes: remaining.iter().map(ChainLayout::sum_on_disk_bytes).sum(),
     }
 }
 

@@ -51,9 +51,10 @@ function describeCoverage(member, status) {
   if (loss.missing_bytes) return `standby lacks ${formatQuantity(loss.missing_bytes, "B")}`;
   const slotCount = status.chains.find((chain) => chain.stages.some(({ node }) => node === member.name))?.slot_count ?? 0;
   const slots = loss.slot_count < slotCount ? ` (${loss.slot_count} of ${slotCount} slots)` : "";
+  const paging = loss.on_disk_bytes ? ` with ${formatQuantity(loss.on_disk_bytes, "B")} on disk` : "";
   const uncoveredModels = status.added_models.filter(({ coverage }) => !coverage.some(({ node, slot_count }) => node === member.name && slot_count));
   const addedNames = listHostedModels(uncoveredModels, member.name);
-  return `standby ready${slots}${addedNames.length ? `, but not for ${addedNames.join(", ")}` : ""}`;
+  return `standby ready${slots}${paging}${addedNames.length ? `, but not for ${addedNames.join(", ")}` : ""}`;
 }
 
 /**

@@ -46,7 +46,7 @@ import { formatQuantity } from "../format.js";
  * @property {string[]} warnings
  * @property {{name: string, progress: ?Progress, pause_end_unix_seconds: ?number, handover_error: ?string}} local
  *
- * @typedef {{node: string, slot_count: number, missing_bytes: number}} Coverage
+ * @typedef {{node: string, slot_count: number, missing_bytes: number, on_disk_bytes: number}} Coverage
  *
  * @typedef {object} Request
  * @property {string} id

@@ -11,6 +11,7 @@ pub fn format_coverage(status: &ClusterStatus) -> String {
         0 if (1..slot_count).contains(&loss.slot_count) => {
             format!("{} ({} of {slot_count} slots)", loss.node, loss.slot_count)
         }
+        0 if loss.on_disk_bytes > 0 => format!("{} ({} on disk)", loss.node, format_size(loss.on_disk_bytes)),
         0 => loss.node.clone(),
         missing_bytes => format!("{} ({} left)", loss.node, format_size(missing_bytes)),
     };
@@ -41,7 +42,7 @@ mod tests {
             node: String::from(node),
             slot_count,
             missing_bytes,
-            missing_page_bytes: 0,
+            ..LossCoverage::default()
         };
         let status = ClusterStatus {
             chains: vec![ChainStatus { slot_count: 6, ..ChainStatus::default() }],

@@ -143,7 +143,7 @@ fn format_chain(chain: &ChainStatus) -> String {
         [
             if stage.share.is_whole() { layers } else { format!("{} of {layers}", stage.share) },
             stage.node.clone(),
-            format_size(stage.weight_bytes),
+            format_weights(stage.weight_bytes, stage.on_disk_bytes),
             format_size(stage.cache_bytes),
             format_size(stage.scratch_bytes),
             format_link(stage.link),
@@ -157,6 +157,13 @@ fn format_chain(chain: &ChainStatus) -> String {
     let title =
         format!("Chain of epoch {}: {}, {} slots", chain.epoch, get_variant_name(chain.state), chain.slot_count);
     format!("\n{}\n{}", style(title).bold(), format_table(&rows))
+}
+
+pub fn format_weights(resident_bytes: u64, on_disk_bytes: u64) -> String {
+    match on_disk_bytes {
+        0 => format_size(resident_bytes),
+        _ => format!("{} + {} on disk", format_size(resident_bytes), format_size(on_disk_bytes)),
+    }
 }
 
 fn is_available(member: &MemberStatus) -> bool {

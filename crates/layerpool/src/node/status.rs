@@ -1,6 +1,7 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
 mod coverage;
+mod paging;
 mod plans;
 
 pub use coverage::describe_coverage;
@@ -66,7 +67,9 @@ impl StatusBuilder {
         indispensable_ids.extend(&view.indispensable_nodes);
         let mut indispensable_nodes = Vec::from_iter(indispensable_ids.iter().map(|id| names.get_name(id)));
         indispensable_nodes.retain(|name| !coverage.iter().any(|loss| loss.node == *name && loss.is_ready()));
+        let expert_paging = paging::assess_active_chains(&view, &members);
         api::ClusterStatus {
+            expert_paging,
             cluster_id: self.context.transport.get_cluster_id().to_string(),
             state,
             pooled_bytes: member_statuses.iter().map(get_pooled_bytes).sum(),
@@ -104,6 +107,7 @@ impl StatusBuilder {
                 .chain(super::doctor::describe_discarded_histories(&view))
                 .chain(super::name_confirmation::describe_retired_chains(&self.context, &view))
                 .chain(self.context.wait_notices.list_notices())
+                .chain(expert_paging.map(|cost| cost.to_string()))
                 .chain(describe_slow_stages(&view, &members, &names))
                 .chain(super::upgrade::describe_upgrade(&self.context, &members))
                 .chain(super::upgrade::describe_restart_problems(&members, &names))
@@ -279,6 +283,7 @@ fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -
         layer_count: stage.layer_count,
         share: stage.share,
         weight_bytes: stage.memory.weight_bytes,
+        on_disk_bytes: stage.get_on_disk_bytes(),
         cache_bytes: stage.memory.cache_bytes,
         scratch_bytes: stage.memory.scratch_bytes,
         link: None,
@@ -327,6 +332,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.version = member.facts.version.clone();
             status.availability = member.facts.availability;
             status.disk_budget_bytes = member.facts.disk_budget_bytes;
+            status.disk_read_bytes_per_second = member.facts.disk_read_bytes_per_second;
             status.compute_speed = member.facts.speed;
             status.cpu_share_percent = member.facts.cpu_share_percent;
             status.traffic = Some(member.facts.traffic).filter(|traffic| traffic.request_count > 0);

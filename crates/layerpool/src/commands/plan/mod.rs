@@ -19,7 +19,7 @@ use layerpool_planner::{
     ChainLayout, Hop, HopMeasurement, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation,
     scale_fleet,
 };
-use layerpool_types::{ContentHash, DraftModel, NodeFacts, NodeId, Stage};
+use layerpool_types::{ContentHash, DraftModel, ExpertPaging, NodeFacts, NodeId, Stage};
 use report::{PlanReport, Prediction};
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -114,6 +114,7 @@ fn build_live_pool(status: &ClusterStatus, model: ContentHash) -> Pool {
             availability: member.availability,
             budget_bytes: member.budget_bytes,
             disk_budget_bytes: member.disk_budget_bytes,
+            disk_read_bytes_per_second: member.disk_read_bytes_per_second,
             speed: member.compute_speed,
             cpu_share_percent: member.cpu_share_percent.into_iter().chain(member.observed_speed_percent).min(),
             traffic: member.traffic.unwrap_or_default(),
@@ -140,6 +141,7 @@ fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &Cluster
             stages.push(Stage {
                 has_prediction_layer: stage.has_prediction_layer,
                 share: stage.share,
+                expert_paging: Some(ExpertPaging { pinned_bytes: 0, on_disk_bytes: stage.on_disk_bytes }),
                 ..Stage::new(node, first_layer, layer_count, Default::default())
             });
         }

@@ -1,14 +1,15 @@
 //! What `layerpool plan` prints.
 
+use crate::commands::status::format_weights;
 use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState, Pool,
-    Traffic, Workload, assess_failure, assess_wireless_loss, assign_backups, explain_nodes, get_shard_disk_bytes,
-    plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second, sum_assigned_bytes,
-    sum_model_disk_bytes,
+    Traffic, Workload, assess_failure, assess_paging, assess_wireless_loss, assign_backups, explain_nodes,
+    get_shard_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second,
+    sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
-    ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, Stage, StageMemory,
+    ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, PagingCost, Stage, StageMemory,
     format_bit_rate, format_size,
 };
 use serde::Serialize;
@@ -56,6 +57,7 @@ pub struct Prediction {
     /// Alone on the fastest chain.
     single_session_tokens_per_second: f64,
     first_token: Vec<FirstTokenPrediction>,
+    expert_paging: Option<PagingCost>,
 }
 
 /// For an uncached prompt alone on the fastest chain.
@@ -80,6 +82,7 @@ impl Prediction {
             Some(FirstTokenPrediction { prompt_tokens, seconds: times.reduce(f64::min)? })
         };
         Self {
+            expert_paging: assess_paging(workload, pool, layouts),
             first_token: PROMPT_TOKEN_COUNTS.into_iter().filter_map(predict_first_token).collect(),
             tokens_per_second: throughputs.fold(0.0, |sum, value| sum + value) / f64::from(workload.session_count),
             single_session_tokens_per_second: layouts.iter().map(|layout| predict(layout, 1)).fold(0.0, f64::max),
@@ -94,6 +97,7 @@ impl Prediction {
             let time = if seconds < 10.0 { format!("{seconds:.2}s") } else { format_seconds(seconds) };
             text += &format!("\n  First token after {prompt_tokens} uncached prompt tokens: {time}");
         }
+        text.extend(self.expert_paging.map(|cost| format!("\n  {cost}")));
         text
     }
 }
@@ -112,6 +116,7 @@ struct StageReport {
     has_prediction_layer: bool,
     #[serde(flatten)]
     memory: StageMemory,
+    on_disk_bytes: u64,
     /// The hop to the next stage's node.
     link: Option<LinkEstimate>,
 }
@@ -218,7 +223,7 @@ impl PlanReport {
                 [
                     format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer),
                     stage.node.clone(),
-                    format_size(stage.memory.weight_bytes),
+                    format_weights(stage.memory.weight_bytes, stage.on_disk_bytes),
                     format_size(stage.memory.cache_bytes),
                     format_size(stage.memory.scratch_bytes),
                     stage.link.map_or("-".to_owned(), |link| format_bit_rate(link.bits_per_second)),
@@ -244,7 +249,10 @@ impl PlanReport {
             0 => [name.to_owned(), "none: service stops".to_owned(), "-".to_owned(), "-".to_owned()],
             slot_count => [
                 name.to_owned(),
-                slot_count.to_string(),
+                match outcome.on_disk_bytes {
+                    0 => slot_count.to_string(),
+                    on_disk_bytes => format!("{slot_count}, with {} on disk", format_size(on_disk_bytes)),
+                },
                 format_speed(outcome.tokens_per_second),
                 format!("{}, {}", format_size(outcome.transfer_bytes), format_seconds(outcome.transfer_seconds)),
             ],
@@ -277,6 +285,7 @@ fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
         layer_count: stage.layer_count,
         has_prediction_layer: stage.has_prediction_layer,
         memory: stage.memory,
+        on_disk_bytes: stage.get_on_disk_bytes(),
         link: pool.estimate_hop((stage.node, next_node)).filter(|_| stage.node != next_node),
     };
     ChainReport {

@@ -16,6 +16,7 @@ struct Readiness {
     page_bytes: u64,
     /// Of the shards, at the links' full rate.
     transfer_seconds: f64,
+    on_disk_bytes: u64,
 }
 
 /// The standby that a takeover would use. The leader waits for a short transfer to get more slots, so a smaller one
@@ -76,7 +77,9 @@ pub fn describe_coverage(
                 Some(facts.lost_page_bytes + if needs_copies { facts.skipped_page_bytes } else { 0 })
             };
             let page_bytes = nodes.into_iter().filter_map(count_page_bytes).sum();
-            Some((Readiness { slot_count: standby.slot_count, shard_bytes, page_bytes, transfer_seconds }, standby))
+            let (slot_count, on_disk_bytes) =
+                (standby.slot_count, standby.stages.iter().map(Stage::get_on_disk_bytes).sum());
+            Some((Readiness { slot_count, shard_bytes, page_bytes, transfer_seconds, on_disk_bytes }, standby))
         }));
         let describe_loss = |node: String, is_lost: &dyn Fn(&NodeId) -> bool| {
             // A takeover is a commit.
@@ -84,13 +87,14 @@ pub fn describe_coverage(
             let covering = usable
                 .iter()
                 .filter(|(_, standby)| has_quorum && !standby.stages.iter().any(|stage| is_lost(&stage.node)));
-            let Readiness { slot_count, shard_bytes, page_bytes, .. } =
+            let Readiness { slot_count, shard_bytes, page_bytes, on_disk_bytes, .. } =
                 select_standby(covering.map(|(readiness, _)| *readiness));
             api::LossCoverage {
                 node,
                 slot_count,
                 missing_bytes: shard_bytes + page_bytes,
                 missing_page_bytes: page_bytes,
+                on_disk_bytes,
             }
         };
         losses.extend(own_nodes.iter().map(|node| describe_loss(names.get_name(node), &|other| other == node)));
@@ -100,6 +104,7 @@ pub fn describe_coverage(
             loss.slot_count += other_chains.slot_count;
             loss.missing_bytes += other_chains.missing_bytes;
             loss.missing_page_bytes += other_chains.missing_page_bytes;
+            loss.on_disk_bytes += other_chains.on_disk_bytes;
             wireless_loss = Some(loss);
         }
     }
@@ -119,12 +124,8 @@ mod tests {
     #[test]
     fn smaller_standby_is_ready_only_if_a_takeover_would_not_await_a_larger_one() {
         let ready = Readiness { slot_count: 3, ..Readiness::default() };
-        let [short, long] = [4.0, 600.0].map(|transfer_seconds| Readiness {
-            slot_count: 6,
-            shard_bytes: 1,
-            page_bytes: 0,
-            transfer_seconds,
-        });
+        let [short, long] =
+            [4.0, 600.0].map(|transfer_seconds| Readiness { slot_count: 6, shard_bytes: 1, transfer_seconds, ..ready });
         for (standbys, expected) in [(&[ready, short][..], short), (&[ready, long], ready), (&[long], long)] {
             assert_eq!(select_standby(standbys.iter().copied()), expected);
         }

@@ -1,0 +1,21 @@
+//! What the experts on disk cost.
+
+use layerpool_control::ControlView;
+use layerpool_membership::MemberMap;
+use layerpool_planner::{ChainLayout, Pool, PoolNode, assess_paging};
+use layerpool_types::{ChainPhase, PagingCost, Stage};
+
+pub fn assess_active_chains(view: &ControlView, members: &MemberMap) -> Option<PagingCost> {
+    let workload = view.workload.as_ref()?;
+    let active =
+        view.chains.iter().filter(|each| each.phase == ChainPhase::Active && each.chain.model == workload.model);
+    let layouts = active.map(|each| ChainLayout::from(&*each.chain));
+    let layouts = Vec::from_iter(layouts.filter(|layout| layout.sum_on_disk_bytes() > 0));
+    let build_node = |stage: &Stage| {
+        let member = members.get(&stage.node)?;
+        let links = (member.link.uplink, member.link.downlink);
+        Some((stage.node, PoolNode::from_facts(&member.facts, workload.model, true, links)))
+    };
+    let nodes = layouts.iter().flat_map(|layout| &layout.stages).filter_map(build_node);
+    assess_paging(workload, &Pool::from_measurements(nodes.collect(), Default::default()), &layouts)
+}
