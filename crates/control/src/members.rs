@@ -1,7 +1,7 @@
 //! Questions about the member list that gossip maintains.
 
 use layerpool_membership::{Member, MemberState};
-use layerpool_types::{Chain, NodeId, ShardKey, Share};
+use layerpool_types::{Chain, NodeFacts, NodeId, ShardKey, Share};
 
 pub use layerpool_membership::MemberMap as Members;
 
@@ -29,11 +29,9 @@ pub fn lacks_shard_source(members: &Members, chain: &Chain, node: NodeId) -> boo
     let stages = chain.stages.iter().filter(|stage| stage.node == node);
     let parts = stages.flat_map(|stage| stage.list_shard_shares(chain.get_layer_count()));
     parts.chain([(ShardKey::Metadata, Share::WHOLE)]).any(|(key, share)| {
-        let can_supply = |id: &NodeId, member: &Member| {
-            member.facts.can_send_shard(chain.model, key)
-                || *id == node && member.facts.has_share(chain.model, key, share)
-        };
-        !members.iter().any(|(id, member)| can_supply(id, member) && is_alive(members, id))
+        let live_members = members.values().filter(|member| member.state != MemberState::Dead);
+        !(is_alive(members, &node) && members[&node].facts.has_share(chain.model, key, share)
+            || NodeFacts::can_supply_shard(live_members.map(|member| &*member.facts), chain.model, key))
     })
 }
 

@@ -50,31 +50,42 @@ struct Assignment<'a> {
 }
 
 impl Assignment<'_> {
-    fn list_holdings<'a>(&self, stages: &'a [Stage]) -> impl Iterator<Item = (NodeId, ShardKey)> + use<'a> {
-        let layer_count = self.context.layer_count as u32;
-        stages.iter().flat_map(move |stage| stage.list_shards(layer_count).map(|key| (stage.node, key)))
+    /// The shards from which the nodes of `standby` would load a share that they do not store for a current chain.
+    fn list_new_holdings(&self, standby: &ChainLayout) -> Vec<(NodeId, ShardKey)> {
+        let context = self.context;
+        let parts = standby.stages.iter().flat_map(|stage| {
+            stage.list_shard_shares(context.layer_count as u32).map(|(key, share)| (stage.node, key, share))
+        });
+        let is_stored = |&(id, key, share): &_| context.is_pinned(id, key) || context.is_share_assigned(id, key, share);
+        parts.filter(|part| !is_stored(part)).map(|(id, key, _)| (id, key)).collect()
     }
 
     /// A copy goes to a node that has the shard in one of `standbys`. Well connected nodes come first, since the others
     /// are usually laptops that leave at night.
-    fn add_second_copies(&mut self, chain: &Chain, standbys: &[ChainLayout]) {
+    fn add_second_copies<'a>(&mut self, chain: &'a Chain, standbys: &[ChainLayout]) {
         let (context, nodes) = (self.context, &self.context.pool.nodes);
         let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
         let members = chain.stages.iter().map(|stage| &stage.node);
         let slowest_member = members.min_by_key(|&id| (context.is_expected_to_leave(*id), get_rate(id) as u64));
         let min_rate = slowest_member.map_or(0.0, get_rate) * WELL_CONNECTED_FRACTION;
         let mut successors = BTreeSet::new();
-        standbys.iter().for_each(|standby| successors.extend(self.list_holdings(&standby.stages)));
-        // A slice is no copy, so a group gets two: one for its first member and one for its last.
-        let stages = chain.stages.iter().filter(|stage| stage.share.is_first() || stage.share.is_last());
-        for (member, key) in self.list_holdings(&Vec::from_iter(stages.cloned())) {
+        standbys.iter().for_each(|standby| successors.extend(self.list_new_holdings(standby)));
+        // A group's slices are lost with any member, so its shards get two whole copies. All first copies precede those.
+        let list_parts =
+            |stage: &'a Stage| stage.list_shard_shares(context.layer_count as u32).map(|part| (stage.node, part));
+        let parts = Vec::from_iter(chain.stages.iter().flat_map(list_parts));
+        let first_copies = parts.iter().filter(|(_, (_, share))| share.is_first());
+        let second_copies = parts.iter().filter(|(_, (_, share))| share.is_last() && !share.is_whole());
+        for &(member, (key, share)) in first_copies.chain(second_copies) {
             let byte_count = get_shard_disk_bytes(&context.workload.profile, key);
             let get_preference = |id: &NodeId| {
                 let backup_count = self.backups.get(id).map_or(0, ShardSet::len);
                 let is_holder = nodes[id].shards.contains(&key);
                 (get_rate(id) >= min_rate, successors.contains(&(*id, key)), is_holder, std::cmp::Reverse(backup_count))
             };
-            let has_copy = |id: &NodeId| *id == member || self.backups.get(id).is_some_and(|keys| keys.contains(&key));
+            let has_copy = |id: &NodeId| {
+                *id == member && share.is_whole() || self.backups.get(id).is_some_and(|keys| keys.contains(&key))
+            };
             let with_room = self.free_bytes.iter_mut().filter(|(id, free)| !has_copy(id) && **free >= byte_count);
             if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
                 *free -= byte_count;
@@ -86,12 +97,8 @@ impl Assignment<'_> {
     /// Adds the shards of `standby` if all of them fit, since a part avoids no wait for a transfer.
     fn add_standby(&mut self, standby: &ChainLayout) {
         let mut missing = BTreeMap::<NodeId, ShardSet>::new();
-        let layer_count = self.context.layer_count as u32;
-        let parts =
-            standby.stages.iter().flat_map(|stage| stage.list_shard_shares(layer_count).map(|part| (stage.node, part)));
-        for (id, (key, share)) in parts {
-            let is_stored = self.context.is_assigned(id, key) && self.context.has_share(id, key, share);
-            if !is_stored && self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
+        for (id, key) in self.list_new_holdings(standby) {
+            if self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
                 missing.entry(id).or_default().insert(key);
             }
         }

@@ -4,7 +4,9 @@ use crate::{
     ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_member_memory, cost::CostModel,
     get_shard_disk_bytes, get_share_disk_bytes, get_usable_bytes, links::Links, objective::Horizon,
 };
-use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Share, Stage};
+use layerpool_types::{
+    Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Share, Stage, list_groups,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -205,12 +207,12 @@ impl<'a> Context<'a> {
         keys.filter(|&key| !is_excluded(key)).map(|key| get_shard_disk_bytes(&self.workload.profile, key)).sum()
     }
 
-    /// Builds a chain from consecutive layer ranges, merging neighbors on one node.
-    pub fn build_layout(&self, slot_count: u32, ranges: impl Iterator<Item = (NodeId, Range<u32>)>) -> ChainLayout {
-        self.build_group_layout(slot_count, ranges.map(|(node, layers)| (node, layers, Share::WHOLE)))
+    /// The nodes, layers and shares of `stages`, with the memory that they need for `slot_count`.
+    pub fn rebuild_layout(&self, slot_count: u32, stages: &[Stage]) -> ChainLayout {
+        self.build_group_layout(slot_count, stages.iter().map(|stage| (stage.node, stage.get_layers(), stage.share)))
     }
 
-    /// Like `build_layout`, for the members of consecutive groups.
+    /// Builds a chain from the members of consecutive groups, merging neighboring single stages on one node.
     pub fn build_group_layout(
         &self,
         slot_count: u32,
@@ -248,10 +250,8 @@ impl<'a> Context<'a> {
         layouts.iter().map(|layout| self.predict_throughput(layout.slot_count, &layout.stages)).sum()
     }
 
-    /// Whether the node has the whole shard, or a current chain makes it store the slice of `share`.
     pub fn has_share(&self, id: NodeId, key: ShardKey, share: Share) -> bool {
-        self.pool.nodes[&id].shards.contains(&key)
-            || self.assigned_slices.get(&id).is_some_and(|slices| slices.contains(&(key, share)))
+        self.pool.nodes[&id].has_share(key, share)
     }
 
     /// The share of a node that is a member of a current chain's group.
@@ -320,10 +320,17 @@ pub(crate) fn list_nodes(layouts: &[ChainLayout]) -> impl Iterator<Item = NodeId
     layouts.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node)
 }
 
-/// The hops between different nodes, including the one from the last stage to the first.
+/// The hop after each stage, including the one from the last stage to the first, and those within one node.
+pub fn list_ring_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
+    stages.iter().zip(stages.iter().cycle().skip(1)).map(|(from, to)| (from.node, to.node))
+}
+
+/// The hops between different nodes: those of the ring, and then the other ones between the members of each group.
 pub fn list_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
-    let hops = stages.iter().zip(stages.iter().cycle().skip(1)).map(|(from, to)| (from.node, to.node));
-    hops.filter(|(from, to)| from != to)
+    let member_hops = list_groups(stages)
+        .flat_map(|members| members.iter().flat_map(move |from| members.iter().map(move |to| (from.node, to.node))));
+    let member_hops = member_hops.filter(|hop| hop.0 != hop.1 && list_ring_hops(stages).all(|other| other != *hop));
+    list_ring_hops(stages).filter(|(from, to)| from != to).chain(member_hops)
 }
 
 /// Slot counts to try when `max_slot_count` may not fit, in descending order: every small one, and 15% steps above.

@@ -13,6 +13,10 @@ pub struct ChainLayout {
 }
 
 impl ChainLayout {
+    pub fn has_groups(&self) -> bool {
+        self.stages.iter().any(|stage| !stage.share.is_whole())
+    }
+
     pub fn into_chain(self, epoch: u64, workload: &Workload) -> Chain {
         let Self { slot_count, stages } = self;
         Chain { epoch, model: workload.model, slot_count, context_tokens: workload.context_tokens, stages }

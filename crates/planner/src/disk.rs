@@ -5,7 +5,7 @@ use crate::{
     context::{Context, list_nodes},
     get_shard_disk_bytes, get_share_disk_bytes, list_weight_shards,
 };
-use layerpool_types::{ModelProfile, NodeId, ShardKey, Stage};
+use layerpool_types::{ModelProfile, NodeId, ShardKey, Share, Stage};
 use std::collections::BTreeMap;
 
 pub fn sum_shard_disk_bytes(profile: &ModelProfile, keys: impl IntoIterator<Item = ShardKey>) -> u64 {
@@ -18,6 +18,28 @@ impl Context<'_> {
         self.is_assigned(id, key) && self.pool.nodes[&id].shards.contains(&key)
     }
 
+    /// Whether a current chain makes the node load exactly `share` of the shard.
+    pub fn is_share_assigned(&self, id: NodeId, key: ShardKey, share: Share) -> bool {
+        let slices = self
+            .assigned_slices
+            .get(&id)
+            .into_iter()
+            .flat_map(|slices| slices.range((key, Share { start: 0, end: 0 })..));
+        let mut shares = slices.take_while(|(other, _)| *other == key).map(|(_, share)| *share);
+        if share.is_whole() {
+            self.is_assigned(id, key) && shares.next().is_none()
+        } else {
+            shares.any(|own| own == share)
+        }
+    }
+
+    /// The disk bytes of the shares of `stage` without its prediction layer, leaving out what `is_excluded`.
+    pub fn sum_stage_disk_bytes(&self, stage: &Stage, is_excluded: impl Fn(ShardKey, Share) -> bool) -> u64 {
+        let stage = Stage { has_prediction_layer: false, ..stage.clone() };
+        let parts = stage.list_shard_shares(self.layer_count as u32).filter(|&(key, share)| !is_excluded(key, share));
+        parts.map(|(key, share)| get_share_disk_bytes(&self.workload.profile, key, share)).sum()
+    }
+
     /// The disk budget that is left for shards that are not pinned.
     pub fn get_free_disk_bytes(&self, id: NodeId) -> u64 {
         self.sum_pinned_bytes(id).map_or(u64::MAX, |bytes| self.pool.nodes[&id].disk_budget_bytes.saturating_sub(bytes))
@@ -27,10 +49,10 @@ impl Context<'_> {
     /// its share from that, and so pins it.
     pub fn sum_added_disk_bytes(&self, stages: &[Stage], id: NodeId) -> u64 {
         let (stages, profile) = (stages.iter().filter(|stage| stage.node == id), &self.workload.profile);
-        let count_added_bytes = |(key, share)| match self.pool.nodes[&id].shards.contains(&key) {
+        let count_added_bytes = |(key, share): (ShardKey, Share)| match self.pool.nodes[&id].shards.contains(&key) {
             true if self.is_assigned(id, key) => 0,
             true => get_shard_disk_bytes(profile, key),
-            false if self.has_share(id, key, share) => 0,
+            false if !share.is_whole() && self.is_share_assigned(id, key, share) => 0,
             false => get_share_disk_bytes(profile, key, share),
         };
         stages.flat_map(|stage| stage.list_shard_shares(self.layer_count as u32)).map(count_added_bytes).sum()

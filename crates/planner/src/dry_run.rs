@@ -57,6 +57,7 @@ impl Pool {
         let build_node = |(index, machine): (usize, &layerpool_fleet::Machine)| {
             let (uplink, downlink) = fleet.estimate_access_link(index);
             let node = PoolNode {
+                slices: Default::default(),
                 name: machine.name.clone(),
                 is_present: true,
                 availability: Availability::Available,

@@ -90,6 +90,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
         let divisor = if rng.random_bool(0.15) { 10 } else { 1 };
         let operations_per_second = sample_logarithmic(rng, 2e11..5e12);
         let node = PoolNode {
+            slices: Default::default(),
             traffic: Default::default(),
             name: index.to_string(),
             is_present: true,

@@ -2,7 +2,7 @@
 
 use layerpool_types::{
     Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, DraftModel, LinkEstimate, ModelProfile, NodeFacts,
-    NodeId, ShardSet, Share, TrafficTotals,
+    NodeId, ShardKey, ShardSet, Share, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -71,10 +71,17 @@ pub struct PoolNode {
     pub downlink: Option<LinkEstimate>,
     /// The shards of the workload's model that the node can serve.
     pub shards: ShardSet,
+    /// The shares of which it stores slices.
+    pub slices: BTreeSet<(ShardKey, Share)>,
     pub traffic: TrafficTotals,
 }
 
 impl PoolNode {
+    /// Whether the node has the whole shard or the slice of `share`.
+    pub fn has_share(&self, key: ShardKey, share: Share) -> bool {
+        self.shards.contains(&key) || self.slices.contains(&(key, share))
+    }
+
     /// The planner's view of a member that declares `facts`, for the model whose manifest hash is `model`.
     pub fn from_facts(
         facts: &NodeFacts,
@@ -83,6 +90,7 @@ impl PoolNode {
         (uplink, downlink): (Option<LinkEstimate>, Option<LinkEstimate>),
     ) -> Self {
         let holdings = facts.holdings.iter().filter(|(hash, _)| *hash == model);
+        let slices = facts.slice_holdings.iter().filter(|(hash, ..)| *hash == model);
         Self {
             name: facts.name.clone(),
             is_present,
@@ -95,6 +103,7 @@ impl PoolNode {
             uplink,
             downlink,
             shards: holdings.flat_map(|(_, keys)| keys).copied().collect(),
+            slices: slices.flat_map(|(_, share, keys)| keys.iter().map(|&key| (key, *share))).collect(),
             traffic: facts.traffic,
         }
     }
@@ -145,8 +154,8 @@ impl Pool {
     pub(crate) fn include_chain_shards(&self, chains: &[CurrentChain]) -> Cow<'_, Self> {
         let has_shards = |CurrentChain { chain, .. }: &CurrentChain| {
             chain.stages.iter().all(|stage| {
-                let mut keys = stage.list_whole_shards(chain.get_layer_count());
-                self.nodes.get(&stage.node).is_none_or(|node| keys.all(|key| node.shards.contains(&key)))
+                let mut parts = stage.list_shard_shares(chain.get_layer_count());
+                self.nodes.get(&stage.node).is_none_or(|node| parts.all(|(key, share)| node.has_share(key, share)))
             })
         };
         let mut pool = Cow::Borrowed(self);
@@ -156,12 +165,14 @@ impl Pool {
         pool
     }
 
-    /// Gives each node the whole shards of its stages in `chains`.
+    /// Gives each node the shards and slices of its stages in `chains`.
     pub fn add_chain_shards(&mut self, chains: &[CurrentChain]) {
         for CurrentChain { chain, .. } in chains {
             for stage in &chain.stages {
-                let keys = stage.list_whole_shards(chain.get_layer_count());
-                self.nodes.entry(stage.node).and_modify(|node| node.shards.extend(keys));
+                let Some(node) = self.nodes.get_mut(&stage.node) else { continue };
+                node.shards.extend(stage.list_whole_shards(chain.get_layer_count()));
+                node.slices
+                    .extend(stage.list_shard_shares(chain.get_layer_count()).filter(|(_, share)| !share.is_whole()));
             }
         }
     }

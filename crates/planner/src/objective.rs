@@ -80,13 +80,18 @@ impl Context<'_> {
         let estimate_stage_seconds = |(stage, slot_count): (&Stage, u32)| {
             let node = &self.pool.nodes[&stage.node];
             let estimate_layer_seconds = |layer: u32| {
-                let shard = &self.workload.profile.layers[layer as usize];
-                let fetched_slot_count = if node.shards.contains(&ShardKey::Layer(layer)) { 0 } else { slot_count };
-                let slot_bits = 8.0 * self.traffic.mean_context_tokens * shard.kv_bytes_per_token as f64;
-                shard.disk_bytes as f64 / LOAD_BYTES_PER_SECOND
+                let (profile, has_shard) = (&self.workload.profile, node.shards.contains(&ShardKey::Layer(layer)));
+                let part = profile.select_layer_share(layer, stage.share);
+                // A member verifies all of a whole shard to load its share from it.
+                let read_bytes = if has_shard { profile.layers[layer as usize].disk_bytes } else { part.disk_bytes };
+                let fetched_slot_count = if has_shard { 0 } else { slot_count };
+                let slot_bits = 8.0 * self.traffic.mean_context_tokens * part.kv_bytes_per_token as f64;
+                read_bytes as f64 / LOAD_BYTES_PER_SECOND
                     + f64::from(fetched_slot_count) * slot_bits / node.get_downlink().bits_per_second.max(1) as f64
             };
-            let new_layers = stage.get_layers().filter(|&layer| !self.is_assigned(stage.node, ShardKey::Layer(layer)));
+            let new_layers = stage
+                .get_layers()
+                .filter(|&layer| !self.is_share_assigned(stage.node, ShardKey::Layer(layer), stage.share));
             new_layers.map(estimate_layer_seconds).sum()
         };
         let stages = layouts.iter().flat_map(|layout| layout.stages.iter().map(|stage| (stage, layout.slot_count)));

@@ -366,8 +366,7 @@ fn propose_reload(
             return None;
         }
         let has_hosts = chain.stages.iter().all(|stage| context.build_host(stage.node).is_some());
-        let ranges = chain.stages.iter().map(|stage| (stage.node, stage.get_layers()));
-        let layout = has_hosts.then(|| context.build_layout(chain.slot_count, ranges))?;
+        let layout = has_hosts.then(|| context.rebuild_layout(chain.slot_count, &chain.stages))?;
         let has_paths = list_hops(&layout.stages).into_iter().all(|hop| context.get_usable_hop(hop).is_some());
         let is_paged = chain.stages.iter().any(|stage| stage.get_on_disk_bytes() > 0);
         let layout = if is_paged { context.page_layout(&layout)? } else { layout };

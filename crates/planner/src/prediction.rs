@@ -72,8 +72,7 @@ pub(crate) fn decide_prediction_layer(state: &PolicyState, now_ms: u64, inputs: 
             && inputs.pool.has_prediction_shard();
         let context = may_fit.then(|| Context::new(state, now_ms, inputs))?;
         // An earlier release may have computed the memory figures of `chain`.
-        let ranges = chain.stages.iter().map(|stage| (stage.node, stage.get_layers()));
-        let layout = context.page_layout(&context.build_layout(chain.slot_count, ranges))?;
+        let layout = context.page_layout(&context.rebuild_layout(chain.slot_count, &chain.stages))?;
         layout.stages.last().filter(|stage| stage.has_prediction_layer)?;
         let (added, reason) = (vec![layout], "added the prediction layer".to_owned());
         Some(Proposal { kind: ChangeKind::Improvement, replaced: vec![index], added, reason }.into_change(&context))

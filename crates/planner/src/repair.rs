@@ -1,5 +1,7 @@
 //! The replacement of one broken chain, moving as few bytes as possible.
 
+pub(crate) mod groups;
+
 use crate::{
     ChainLayout, CurrentChain, Inputs, PolicyState,
     capacity::Capacity,
@@ -11,6 +13,7 @@ use crate::{
     standby::choose_replacement,
     sum_model_disk_bytes,
 };
+use groups::{Fit, list_group_repairs};
 use layerpool_types::{NodeId, ShardKey, Stage};
 use serde::{Deserialize, Serialize};
 use std::{cell::LazyCell, collections::BTreeSet, slice::from_ref};
@@ -90,6 +93,12 @@ pub(crate) enum RepairGoal {
     },
 }
 
+impl RepairGoal {
+    fn get_horizon(self) -> Horizon {
+        if matches!(self, Self::PrepareCopies { .. }) { Horizon::PLAN } else { Horizon::REPAIR }
+    }
+}
+
 /// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
 pub(crate) fn repair_chain<'a>(
     context: &Context<'a>,
@@ -113,18 +122,27 @@ pub(crate) fn repair_chain<'a>(
     let min_slot_count = if let RepairGoal::PrepareCopies { min_slot_count } = goal { min_slot_count } else { 1 };
     for slot_count in list_slot_counts(broken.slot_count).take_while(|&count| count >= min_slot_count) {
         let capacity = Capacity::new(context, slot_count);
+        let mut repairs = Vec::new();
+        for layout in list_group_repairs(&capacity, (broken, &broken_chain.kept), spares, Fit::ShiftLayers) {
+            match broken_chain.evaluate_repair(context, layout, goal) {
+                repair if is_sufficient(&repair) || is_approximate && repair.is_small => return Some(repair.layout),
+                repair => repairs.push(repair),
+            }
+        }
         let filling = build_filling_hosts(&capacity, &broken_chain.kept, &broken_chain.is_lost, spares);
         let shifting = build_shifting_hosts(context, &broken_chain.kept, spares);
         let mut substituting = filling.clone();
         substituting
             .retain(|host| host.current_layers.is_some() || broken.stages.iter().all(|stage| stage.node != host.id));
         let attempts = match is_standby {
+            // The search has only single stages, so every member would fetch again unless it has whole shards.
+            _ if broken.has_groups() && repairs.is_empty() => vec![(&shifting, true), (&shifting, false)],
+            _ if broken.has_groups() => vec![(&shifting, true); usize::from(!is_standby)],
             // The search favors a survivor that has the model's file, so spares get an attempt of their own.
             true => vec![(&substituting, false), (&filling, false), (&shifting, false)],
             // Confined to the shards on disk, the search decides exactly whether a repair without a transfer exists.
             false => vec![(&filling, true), (&filling, false), (&shifting, true), (&shifting, false)],
         };
-        let mut repairs = Vec::new();
         for (hosts, is_confined) in attempts {
             let hosts = if is_confined { confine_to_disk(context, hosts) } else { hosts.clone() };
             match broken_chain.search_repair(&capacity, hosts, step_budget, goal) {
@@ -201,9 +219,9 @@ impl<'a> BrokenChain<'a> {
             .iter()
             .partition(|stage| context.build_host(stage.node).is_some() && !context.is_contested(stage.node));
         let (mut is_lost, mut lost_bytes) = (vec![false; context.layer_count], 0);
-        for layer in lost.iter().flat_map(|stage| stage.get_layers()) {
-            is_lost[layer as usize] = true;
-            lost_bytes += context.sum_layer_disk_bytes(layer as usize, |_| false);
+        for stage in &lost {
+            stage.get_layers().for_each(|layer| is_lost[layer as usize] = true);
+            lost_bytes += context.sum_stage_disk_bytes(stage, |_, _| false);
         }
         if lost.is_empty() {
             // A failed hop or a lower budget loses no node, and then a mean stage sets the scale.
@@ -224,20 +242,21 @@ impl<'a> BrokenChain<'a> {
             |key: &ShardKey| matches!(*key, ShardKey::Layer(layer) if self.is_lost.get(layer as usize) == Some(&true));
         let mut hosts = capacity.rank_hosts(hosts);
         hosts.sort_by_cached_key(|host| !host.node.shards.iter().any(is_lost));
-        let is_standby = matches!(goal, RepairGoal::PrepareCopies { .. });
-        let horizon = if is_standby { Horizon::PLAN } else { Horizon::REPAIR };
         let options = SearchOptions {
             movement_surcharge: MOVEMENT_SURCHARGE * capacity.model_disk_bytes as f64 / self.lost_bytes,
-            download_surcharge: 1.0 / horizon.seconds,
+            download_surcharge: 1.0 / goal.get_horizon().seconds,
             step_budget,
         };
         let layout = search_chain(capacity, &shortlist_hosts(capacity, hosts), options)?;
+        Some(self.evaluate_repair(context, layout, goal))
+    }
+
+    fn evaluate_repair(&self, context: &Context, layout: ChainLayout, goal: RepairGoal) -> Repair {
         let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / self.lost_bytes;
         let transfer_seconds = context.estimate_transfer_seconds(from_ref(&layout));
         let token_rate = context.estimate_token_rate(from_ref(&layout), self.slot_count);
-        let sum_reassigned_bytes = |stage: &Stage| -> u64 {
-            let is_assigned = |key| context.is_assigned(stage.node, key);
-            stage.get_layers().map(|layer| context.sum_layer_disk_bytes(layer as usize, is_assigned)).sum()
+        let sum_reassigned_bytes = |stage: &Stage| {
+            context.sum_stage_disk_bytes(stage, |key, share| context.is_share_assigned(stage.node, key, share))
         };
         let reassigned_bytes: u64 = layout.stages.iter().map(sum_reassigned_bytes).sum();
         let reassignment_ratio = reassigned_bytes as f64 / self.lost_bytes;
@@ -249,8 +268,8 @@ impl<'a> BrokenChain<'a> {
             _ if movement_ratio == 0.0 => (true, 0.0),
             _ => (reassignment_ratio <= MAX_MOVEMENT_RATIO, TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio),
         };
-        let score = context.estimate_tokens(from_ref(&layout), self.slot_count, horizon) / (1.0 + surcharge);
-        Some(Repair { layout, is_small, movement_ratio, transfer_seconds, score, token_rate })
+        let score = context.estimate_tokens(from_ref(&layout), self.slot_count, goal.get_horizon()) / (1.0 + surcharge);
+        Repair { layout, is_small, movement_ratio, transfer_seconds, score, token_rate }
     }
 }
 

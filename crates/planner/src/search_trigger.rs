@@ -109,7 +109,12 @@ mod tests {
         let mut poll_with_speed = |now_ms, node, read_bytes_per_second| {
             pool.nodes.get_mut(&node).unwrap().speed.as_mut().unwrap().read_bytes_per_second = read_bytes_per_second;
             let context = Context::new(&state, now_ms, Inputs { workload: &workload, pool: &pool, chains: &[] });
-            trigger.poll_search(&context, now_ms, &[context.build_layout(6, [(member, 0..8)].into_iter())], 1)
+            trigger.poll_search(
+                &context,
+                now_ms,
+                &[context.build_group_layout(6, [(member, 0..8, Default::default())].into_iter())],
+                1,
+            )
         };
         let rates = [40, 40, 20, 41, 80, 40, 80].map(|rate: u64| rate << 30);
         assert_eq!(rates.map(|rate| poll_with_speed(0, spare, rate)), [true, false, false, false, true, false, false]);

@@ -1,23 +1,33 @@
 //! Why a workload cannot be placed.
 
 use crate::{
-    Inputs, PlacementError,
+    Inputs, PlacementError, PoolNode,
     capacity::Capacity,
     compute_stage_overhead_bytes,
     context::{Context, Host},
     get_required_budget_bytes, get_usable_bytes, list_weight_shards,
     replicas::{divide_slots, list_chain_counts},
 };
-use layerpool_types::{Availability, NodeId};
+use layerpool_types::{Availability, NodeId, ShardKey, Share};
 use std::cmp::Reverse;
 
-/// Checks that a present node has each shard.
+/// Checks that a present node has each shard, or that the slices of present nodes can be joined to it.
 pub(crate) fn check_sources(inputs: Inputs) -> Result<(), PlacementError> {
     let nodes = &inputs.pool.nodes;
     let mut shards = list_weight_shards(&inputs.workload.profile);
-    match shards.find(|key| !nodes.values().any(|node| node.is_present && node.shards.contains(key))) {
+    let list_shares = |node: &PoolNode, key| {
+        Vec::from_iter(node.slices.iter().filter(|(other, _)| *other == key).map(|&(_, share)| ((), share)))
+    };
+    let is_supplied = |key: &ShardKey| {
+        let present = nodes.values().filter(|node| node.is_present);
+        present.clone().any(|node| node.shards.contains(key))
+            || Share::select_cover(present.flat_map(|node| list_shares(node, *key))).is_some()
+    };
+    match shards.find(|key| !is_supplied(key)) {
         Some(shard) => {
-            let holders = nodes.iter().filter(|(_, node)| node.shards.contains(&shard));
+            let holders = nodes.iter().filter(|(_, node)| {
+                node.shards.contains(&shard) || !node.is_present && !list_shares(node, shard).is_empty()
+            });
             Err(PlacementError::NoSource { shard, helpful_nodes: holders.map(|(&id, _)| id).collect() })
         }
         None => Ok(()),

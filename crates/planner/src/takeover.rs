@@ -9,6 +9,7 @@ use crate::{
     get_shard_disk_bytes, get_share_disk_bytes,
     objective::Horizon,
     paging::{list_host_sets, search_paged_chain},
+    repair::groups::{Fit, list_group_repairs},
     repair::{RepairGoal, build_shifting_hosts},
     sum_assigned_bytes,
 };
@@ -59,7 +60,13 @@ pub(crate) fn choose_takeover<'a>(
     let kept = Vec::from_iter(broken.stages.iter().filter(is_kept));
     let search_slots = |slot_count| {
         let takeover = Takeover::new(context, slot_count, &kept, standbys);
-        let shared = takeover.map_or(Vec::new(), |takeover| takeover.list_layouts(spares));
+        let mut shared = takeover.map_or(Vec::new(), |takeover| takeover.list_layouts(spares));
+        shared.extend(list_group_repairs(
+            &Capacity::new(context, slot_count),
+            (broken, &kept),
+            spares,
+            Fit::PageExperts,
+        ));
         let search_anew = || {
             let hosts = build_shifting_hosts(context, &kept, spares);
             search_paged_chain(context, &hosts, slot_count, (horizon, MOVEMENT_SURCHARGE))
@@ -88,10 +95,7 @@ pub(crate) fn choose_takeover<'a>(
 fn estimate_load_seconds(context: &Context, layout: &ChainLayout) -> f64 {
     let mut seconds = BTreeMap::<NodeId, f64>::new();
     for stage in &layout.stages {
-        let is_loaded = |&(key, share): &(ShardKey, Share)| match context.assigned_slices.get(&stage.node) {
-            Some(slices) if !share.is_whole() => slices.contains(&(key, share)),
-            _ => context.is_assigned(stage.node, key),
-        };
+        let is_loaded = |&(key, share): &(ShardKey, Share)| context.is_share_assigned(stage.node, key, share);
         let added = stage.list_shard_shares(context.layer_count as u32).filter(|part| !is_loaded(part));
         let byte_count: u64 =
             added.map(|(key, share)| get_share_disk_bytes(&context.workload.profile, key, share)).sum();

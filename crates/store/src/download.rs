@@ -78,7 +78,7 @@ impl Burst {
 
 /// The state of the search for a peer that sends one shard.
 #[derive(Default)]
-struct Route {
+pub(crate) struct Route {
     /// The peer that has offered the shard, until it is asked.
     offering_peer: Option<NodeId>,
     /// That peer had no free upload after all, so another shard may be available sooner.
@@ -136,7 +136,10 @@ impl Downloader {
                 sleep(RETRY_INTERVAL).await;
                 continue;
             }
-            let has_holder = || exchange.select_holder(shard.model.hash, shard.get_key(), &[]).is_some();
+            let has_holder = || {
+                exchange.select_holder(shard.model.hash, shard.get_key(), &[]).is_some()
+                    || exchange.select_slice_holders(shard).is_some()
+            };
             // The first attempt may find the partial file complete. Without a holder, no later one opens it again.
             if std::mem::replace(&mut route.has_started, true) && route.target.is_none() && !has_holder() {
                 sleep(RETRY_INTERVAL).await;
@@ -158,7 +161,7 @@ impl Downloader {
                 sleep(RETRY_INTERVAL).await;
             }
         }
-        self.add_progress(shard.get_manifest().byte_count - route.reported_bytes);
+        self.report_offset(shard.get_manifest().byte_count, route);
         Ok(received)
     }
 
@@ -188,7 +191,10 @@ impl Downloader {
                 .or_else(|| self.exchange.select_holder(model, key, &route.rejected));
             let Some(peer) = selected else {
                 route.rejected.clear();
-                return Ok(None);
+                if let Some(holders) = self.exchange.select_slice_holders(shard) {
+                    partial = self.join_slices(shard, holders, partial, route).await?;
+                }
+                return Ok((partial.get_missing_bytes() == 0).then_some(partial));
             };
             let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
             let request = match (self.selection.clone(), offering_peer) {
@@ -324,8 +330,7 @@ impl Downloader {
             if let Err(error) = result? {
                 return Ok((partial, Err(error)));
             }
-            self.add_progress(partial.get_offset().saturating_sub(route.reported_bytes));
-            route.reported_bytes = route.reported_bytes.max(partial.get_offset());
+            self.report_offset(partial.get_offset(), route);
             if self.burst.fills_link() {
                 // The peer would keep filling the link until the socket's buffer is full.
                 drop(connection);
@@ -383,12 +388,13 @@ impl Downloader {
         route.reject_peer(peer);
     }
 
-    fn add_progress(&self, byte_count: u64) {
-        self.done_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    pub fn report_offset(&self, offset: u64, route: &mut Route) {
+        self.done_bytes.fetch_add(offset.saturating_sub(route.reported_bytes), Ordering::Relaxed);
+        route.reported_bytes = route.reported_bytes.max(offset);
     }
 
     /// Whether this is a background download and another download has started.
-    fn must_yield(&self) -> bool {
+    pub fn must_yield(&self) -> bool {
         self.priority == Priority::Background
             && self.exchange.download_permits.available_permits() + 1 < MAX_DOWNLOAD_COUNT
     }

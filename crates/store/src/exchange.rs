@@ -10,7 +10,7 @@ use crate::{
     upload::Uploader,
 };
 use layerpool_transport::{Connection, Service, Transport};
-use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey, ShardSet};
+use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey, ShardSet, Share};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 pub trait PeerDirectory: Send + Sync {
     /// The other live nodes that announce the shard `key` of the model whose manifest hash is `model`.
     fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId>;
+    /// The live nodes, including this one, that announce a slice of that shard, each with its share.
+    fn list_slice_holders(&self, model: ContentHash, key: ShardKey) -> Vec<(NodeId, Share)>;
     /// The estimated bits per second from `peer` to this node, or `None` if `peer` is not alive.
     fn estimate_download_rate(&self, peer: NodeId) -> Option<u64>;
     /// While several chains load `model`, the other nodes that are to hold any of `keys`.
@@ -188,7 +190,7 @@ impl ShardExchange {
             downloads.spawn(create_downloader().fetch_slices(slices.clone()));
         }
         loop {
-            progress(done_bytes.load(Ordering::Relaxed), total_bytes);
+            progress(done_bytes.load(Ordering::Relaxed).min(total_bytes), total_bytes);
             if downloads.is_empty() {
                 return Ok(());
             }

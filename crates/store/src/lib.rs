@@ -17,6 +17,7 @@ mod protocol;
 mod remote_read;
 mod removal;
 mod slice_download;
+mod slice_join;
 mod slice_source;
 mod slices;
 mod sources;

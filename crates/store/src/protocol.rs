@@ -2,7 +2,7 @@
 
 use crate::{Departure, Priority};
 use layerpool_transport::{Connection, read_message, write_message};
-use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey, ShardManifest};
+use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey, ShardManifest, Share};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc, time::Duration};
 
@@ -54,6 +54,13 @@ pub(crate) enum Request {
         selection: ByteSelection,
         offset: u64,
     },
+    /// The peer's own slice of `share`, without the bytes before `offset` of the whole shard.
+    StoredSlice {
+        model: ContentHash,
+        key: ShardKey,
+        share: Share,
+        offset: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +75,8 @@ pub(crate) enum Response {
     Missing,
     Confirmed,
     SliceManifest(ShardManifest),
+    /// The requested bytes of this selection follow.
+    StoredSlice(ByteSelection),
 }
 
 pub(crate) async fn send_request(

@@ -8,6 +8,7 @@ use crate::{
     store::Shard,
     swarm::ShardQueue,
 };
+use layerpool_types::ByteSelection;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering};
 use tokio::time::{Instant, sleep};
@@ -17,18 +18,50 @@ pub(crate) type SliceQueue = Mutex<std::vec::IntoIter<(Shard, SliceRequest)>>;
 
 impl Downloader {
     pub async fn fetch_slices(mut self, queue: Arc<SliceQueue>) -> Result<(), StoreError> {
-        let whole_shards = self.requested.clone();
+        let (whole_shards, exchange) = (self.requested.clone(), self.exchange.clone());
         while let Some((shard, request)) = { queue.lock().next() } {
-            let selection = request.get_selection().clone();
-            let Some(slice) = self.fetch_slice_manifest(shard, request).await? else {
-                self.done_bytes.fetch_add(selection.count_selected_bytes(), Ordering::Relaxed);
-                continue;
+            let slice_bytes = request.get_selection().count_selected_bytes();
+            let wait_for_lost_holders = async {
+                sleep(RETRY_INTERVAL).await;
+                while exchange.select_slice_holders(&shard).is_none() {
+                    sleep(RETRY_INTERVAL).await;
+                }
             };
-            self.requested = whole_shards.iter().cloned().chain([slice.clone()]).collect();
-            self.selection = Some(selection);
-            self.drain_queue(&ShardQueue::new(vec![slice], Vec::new())).await?;
+            let has_slice = tokio::select! {
+                result = self.fetch_slice(&whole_shards, shard.clone(), request) => result?,
+                () = wait_for_lost_holders => false,
+            };
+            if !has_slice {
+                // Only the whole shard can be verified without a holder. Its bytes are not those of the progress.
+                let done_bytes = std::mem::take(&mut self.done_bytes);
+                self.download_part(&whole_shards, shard, None).await?;
+                done_bytes.fetch_add(slice_bytes, Ordering::Relaxed);
+                self.done_bytes = done_bytes;
+            }
         }
         Ok(())
+    }
+
+    /// Returns false if the store has got the whole shard instead.
+    async fn fetch_slice(
+        &mut self,
+        whole_shards: &[Shard],
+        shard: Shard,
+        request: SliceRequest,
+    ) -> Result<bool, StoreError> {
+        let selection = request.get_selection().clone();
+        let Some(slice) = self.fetch_slice_manifest(shard, request).await? else { return Ok(false) };
+        self.download_part(whole_shards, slice, Some(selection)).await.map(|()| true)
+    }
+
+    async fn download_part(
+        &mut self,
+        whole_shards: &[Shard],
+        part: Shard,
+        selection: Option<ByteSelection>,
+    ) -> Result<(), StoreError> {
+        (self.requested, self.selection) = (whole_shards.iter().cloned().chain([part.clone()]).collect(), selection);
+        self.drain_queue(&ShardQueue::new(vec![part], Vec::new())).await
     }
 
     /// Returns the slice, or `None` once the store has got the whole shard.

@@ -44,7 +44,7 @@ pub(crate) struct SliceRecord {
     shard_hash: ContentHash,
     share: Share,
     /// Another release may select other bytes for the same share.
-    selection_hash: ContentHash,
+    pub selection: ByteSelection,
     pub manifest: ShardManifest,
 }
 
@@ -94,7 +94,14 @@ impl Store {
     /// The slice of `shard` that has `selection`, if its manifest is known. Its file may be missing.
     pub(crate) fn find_slice(&self, shard: &Shard, share: Share, selection: &ByteSelection) -> Option<Shard> {
         let slice = self.lock_index().slices.get(&(shard.get_hash(), share)).cloned()?;
-        (slice.record.selection_hash == ContentHash::hash_value(selection)).then(|| shard.with_slice(slice))
+        (slice.record.selection == *selection).then(|| shard.with_slice(slice))
+    }
+
+    /// The slice of `share` whose file the store has, with its selection.
+    pub(crate) fn find_stored_slice(&self, shard: &Shard, share: Share) -> Option<(Shard, ByteSelection)> {
+        let index = self.lock_index();
+        let slice = index.slices.get(&(shard.get_hash(), share)).filter(|slice| index.has_file(slice.hash))?;
+        Some((shard.with_slice(slice.clone()), slice.record.selection.clone()))
     }
 
     /// Stores the `manifest` of a slice of `shard`, and deletes the records of slices that are gone. Blocks.
@@ -104,8 +111,8 @@ impl Store {
         request: &SliceRequest,
         manifest: ShardManifest,
     ) -> Result<Shard, StoreError> {
-        let (share, selection_hash) = (request.share, ContentHash::hash_value(request.get_selection()));
-        let (id, slice) = Slice::new(SliceRecord { shard_hash: shard.get_hash(), share, selection_hash, manifest });
+        let (share, selection) = (request.share, request.get_selection().clone());
+        let (id, slice) = Slice::new(SliceRecord { shard_hash: shard.get_hash(), share, selection, manifest });
         let directory = self.get_directory().join(SLICE_DIRECTORY);
         let get_path = |slice: &Slice| directory.join(ContentHash::hash_value(&slice.record).to_string());
         let path = get_path(&slice);

@@ -249,7 +249,12 @@ impl Store {
     }
 
     pub(crate) fn open_verified(&self, shard: &Shard) -> Result<BufReader<ShardReader>, StoreError> {
-        let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(shard)?);
+        self.open_verified_at(shard, 0)
+    }
+
+    /// `offset` is the start of a chunk.
+    pub(crate) fn open_verified_at(&self, shard: &Shard, offset: u64) -> Result<BufReader<ShardReader>, StoreError> {
+        let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(shard)?, offset);
         Ok(BufReader::with_capacity(shard.model.buffer_bytes, reader))
     }
 
@@ -443,6 +448,10 @@ impl Model {
 }
 
 impl Shard {
+    pub fn is_slice(&self) -> bool {
+        self.slice.is_some()
+    }
+
     pub fn with_slice(&self, slice: Arc<Slice>) -> Self {
         Self { slice: Some(slice), ..self.clone() }
     }

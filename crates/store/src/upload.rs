@@ -16,7 +16,7 @@ use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, NodeId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
-    io,
+    io::{self, BufRead},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -124,6 +124,16 @@ impl Uploader {
                     Some(shard) => self.serve_slice(&mut connection, &shard, selection, offset).await?,
                     None => Some(Response::Missing),
                 },
+                Request::StoredSlice { model, key, share, offset } => {
+                    match self
+                        .store
+                        .find_shard(model, key)
+                        .and_then(|shard| self.store.find_stored_slice(&shard, share))
+                    {
+                        Some(slice) => self.serve_stored_slice(&mut connection, slice, offset).await?,
+                        None => Some(Response::Missing),
+                    }
+                }
                 Request::CancelDeparture(departure) => {
                     self.store.lock_index().departures.remove(&departure);
                     Some(Response::Confirmed)
@@ -190,6 +200,34 @@ impl Uploader {
         }
         let Ok(_permit) = timeout(QUEUE_TIMEOUT, self.permits.acquire()).await else { return Ok(Some(Response::Busy)) };
         self.send_bytes(connection, shard, Some(selection), offset).await.map(|()| None)
+    }
+
+    /// Sends the bytes from `offset` of the whole shard on. It verifies them, since the recipient cannot tell which of
+    /// the joined slices is corrupt.
+    async fn serve_stored_slice(
+        &self,
+        connection: &mut Connection,
+        (slice, selection): (Shard, ByteSelection),
+        offset: u64,
+    ) -> io::Result<Option<Response>> {
+        let Ok(_permit) = timeout(QUEUE_TIMEOUT, self.permits.acquire()).await else { return Ok(Some(Response::Busy)) };
+        let (store, model, chunk_bytes) = (self.store.clone(), slice.model.hash, slice.get_manifest().chunk_bytes);
+        let start = selection.count_selected_bytes_before(offset);
+        let mut skipped_bytes = start % u64::from(chunk_bytes.max(1));
+        let open_reader = move || store.open_verified_at(&slice, start - skipped_bytes);
+        let mut reader = self.run_read(model, IO_TIMEOUT, open_reader).await?.map_err(io::Error::other)?;
+        timeout(IO_TIMEOUT, write_message(connection, &Response::StoredSlice(selection))).await??;
+        loop {
+            let byte_count;
+            (byte_count, reader) =
+                self.run_read(model, IO_TIMEOUT, move || (reader.fill_buf().map(<[u8]>::len), reader)).await?;
+            let byte_count @ 1.. = byte_count? else { break };
+            let bytes = &reader.buffer()[byte_count.min(skipped_bytes as usize)..];
+            timeout(IO_TIMEOUT, connection.write_all(bytes)).await??;
+            skipped_bytes = skipped_bytes.saturating_sub(byte_count as u64);
+            reader.consume(byte_count);
+        }
+        timeout(IO_TIMEOUT, connection.flush()).await?.map(|()| None)
     }
 
     /// Admits `peer` to the queue of uploads, or returns the response that refuses it.

@@ -56,8 +56,8 @@ pub(crate) struct ShardReader {
 }
 
 impl ShardReader {
-    pub(crate) fn new(store: Store, shard: Shard, data: ShardData) -> Self {
-        Self { store, shard, data, verifier: ChunkVerifier::default() }
+    pub(crate) fn new(store: Store, shard: Shard, data: ShardData, offset: u64) -> Self {
+        Self { store, shard, data, verifier: ChunkVerifier::resume_after(offset) }
     }
 }
 

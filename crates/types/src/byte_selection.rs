@@ -40,6 +40,14 @@ impl ByteSelection {
         self.ranges.iter().map(|range| range.run_count * range.run_bytes).sum()
     }
 
+    pub fn count_selected_bytes_before(&self, offset: u64) -> u64 {
+        let count_range_bytes = |range: &StridedRange| {
+            let distance = offset.saturating_sub(range.offset).min(range.run_count * range.stride_bytes);
+            distance / range.stride_bytes * range.run_bytes + range.run_bytes.min(distance % range.stride_bytes)
+        };
+        self.ranges.iter().map(count_range_bytes).sum()
+    }
+
     /// Whether the runs are not empty, ascend without overlap, and end within `total_bytes`.
     pub fn is_valid(&self) -> bool {
         let append_range = |end: u64, range: &StridedRange| {

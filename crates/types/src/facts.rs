@@ -147,9 +147,23 @@ impl NodeFacts {
 
     /// Whether this node could load `share` of the shard after a restart.
     pub fn has_share(&self, model: ContentHash, key: ShardKey, share: crate::Share) -> bool {
-        let has_slice =
-            |(hash, own_share, keys): &(_, _, ShardSet)| (*hash, *own_share) == (model, share) && keys.contains(&key);
-        self.has_shard(model, key) || self.slice_holdings.iter().any(has_slice)
+        self.has_shard(model, key) || self.list_slice_shares(model, key).any(|own_share| own_share == share)
+    }
+
+    /// The shares of the shard of which this node stores slices.
+    pub fn list_slice_shares(&self, model: ContentHash, key: ShardKey) -> impl Iterator<Item = crate::Share> {
+        let holdings = self.slice_holdings.iter().filter(move |(hash, _, keys)| *hash == model && keys.contains(&key));
+        holdings.map(|(_, share, _)| *share)
+    }
+
+    /// Whether one of `nodes` can send the shard, or their slices can be joined to it.
+    pub fn can_supply_shard<'a>(
+        nodes: impl Iterator<Item = &'a Self> + Clone,
+        model: ContentHash,
+        key: ShardKey,
+    ) -> bool {
+        let shares = nodes.clone().flat_map(|facts| facts.list_slice_shares(model, key)).map(|share| ((), share));
+        nodes.clone().any(|facts| facts.can_send_shard(model, key)) || crate::Share::select_cover(shares).is_some()
     }
 
     pub fn can_send_shard(&self, model: ContentHash, key: ShardKey) -> bool {

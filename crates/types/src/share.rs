@@ -35,6 +35,18 @@ impl Share {
         shares.into_iter().try_fold(0, append_share) == Some(Self::UNIT_COUNT)
     }
 
+    /// The fewest of `holders` whose shares together cover the whole, in order. They may overlap.
+    pub fn select_cover<T: Copy>(holders: impl IntoIterator<Item = (T, Self)>) -> Option<Vec<(T, Self)>> {
+        let (holders, mut cover, mut end) = (Vec::from_iter(holders), Vec::new(), 0);
+        while end < Self::UNIT_COUNT {
+            let extending = holders.iter().filter(|(_, share)| (share.start..share.end).contains(&end));
+            let holder = *extending.max_by_key(|(_, share)| share.end)?;
+            end = holder.1.end;
+            cover.push(holder);
+        }
+        Some(cover)
+    }
+
     pub fn is_whole(self) -> bool {
         self == Self::WHOLE
     }
@@ -90,6 +102,19 @@ mod tests {
         let shares = Share::divide_whole(&[1.0, 2.0, 1.0]);
         assert_eq!(Vec::from_iter(shares.iter().map(|share| share.get_fraction())), [0.25, 0.5, 0.25]);
         assert!((1..=64).all(|member_count| Share::is_partition(Share::divide_whole(&vec![0.1; member_count]))));
+    }
+
+    #[test]
+    fn cover_may_overlap_and_has_no_gap() {
+        let [thirds, halves] = [3, 2].map(|member_count| Share::divide_whole(&vec![1.0; member_count]));
+        let select_indexes = |shares: &[Share]| {
+            Some(Vec::from_iter(
+                Share::select_cover(shares.iter().copied().enumerate())?.iter().map(|(index, _)| *index),
+            ))
+        };
+        assert_eq!(select_indexes(&[halves[1], thirds[1], thirds[0]]), Some(vec![2, 1, 0]));
+        assert_eq!(select_indexes(&[thirds[0], halves[0], halves[1]]), Some(vec![1, 2]));
+        assert_eq!(select_indexes(&[thirds[0], halves[1], thirds[2]]), None);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use super::{Step, paths::Paths};
 use crate::deployment::Placement;
-use layerpool_planner::{Hop, HopMeasurement};
+use layerpool_planner::{Hop, HopMeasurement, list_ring_hops};
 use layerpool_types::{Chain, LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,12 +22,6 @@ pub(super) struct Hops {
     running: BTreeSet<Hop>,
 }
 
-/// The hop after each stage, including those within one node.
-pub fn list_hops(chain: &Chain) -> impl Iterator<Item = Hop> {
-    let nodes = chain.stages.iter().map(|stage| stage.node);
-    nodes.clone().zip(nodes.cycle().skip(1))
-}
-
 impl Hops {
     /// Returns whether this result completes the queue. `link` is `None` if the hop was not measured.
     pub fn handle_result(&mut self, clock_ms: u64, hop: Hop, link: Option<LinkEstimate>) -> bool {
@@ -41,7 +35,7 @@ impl Hops {
 
     /// The measured link after each stage of `chain`.
     pub fn list_links(&self, chain: &Chain) -> Vec<Option<LinkEstimate>> {
-        list_hops(chain).map(|hop| self.measurements.get(&hop)?.link).collect()
+        list_ring_hops(&chain.stages).map(|hop| self.measurements.get(&hop)?.link).collect()
     }
 
     /// Corrects the links that status and `plan` show, which one disturbed probe may have set at the commit.

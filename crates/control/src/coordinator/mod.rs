@@ -31,8 +31,6 @@ mod transition;
 mod validation;
 mod voters;
 
-#[cfg(any(test, fuzzing))]
-pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
 #[cfg(any(test, fuzzing))]
 pub(crate) use validation::INVALID_PROPOSAL_TEXT;

@@ -1,15 +1,20 @@
 //! The invariants that every committed state must satisfy, and the definition of a recovered cluster.
 
-use super::{machine::build_workload, selections::SelectionRecord, world::World};
+use super::{
+    machine::{PART_COUNT, build_workload},
+    selections::SelectionRecord,
+    stage_links::list_links,
+    world::World,
+};
 use crate::{
     ControlView,
-    coordinator::{INVALID_PROPOSAL_TEXT, list_hops},
+    coordinator::INVALID_PROPOSAL_TEXT,
     deployment::Placement,
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DeploymentId, ModelProfile, NodeId, Stage,
+    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DeploymentId, ModelProfile, NodeId, Share, Stage,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -143,7 +148,12 @@ fn get_profile(chain: &Chain) -> Arc<ModelProfile> {
 
 fn check_layers(chain: &Chain) -> Result<(), String> {
     let layer_count = get_profile(chain).layers.len() as u32;
-    match chain.stages.iter().flat_map(|stage| stage.get_layers()).eq(0..layer_count) {
+    let list_shares =
+        |layer| chain.stages.iter().filter(move |stage| stage.get_layers().contains(&layer)).map(|stage| stage.share);
+    let first_members = chain.stages.iter().filter(|stage| stage.share.is_first());
+    let is_complete = first_members.flat_map(|stage| stage.get_layers()).eq(0..layer_count)
+        && (0..layer_count).all(|layer| Share::is_partition(list_shares(layer)));
+    match is_complete {
         true => Ok(()),
         false => Err(format!("a chain of epoch {} does not cover each of {layer_count} layers once", chain.epoch)),
     }
@@ -154,10 +164,13 @@ fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
     let count_chain_bytes = |chain: &Chain| {
         let profile = get_profile(chain);
         let count_stage_bytes = |stage: &Stage| {
-            let keys = stage.list_shards(profile.layers.len() as u32);
-            keys.map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>()
+            let select_bytes = |byte_count: u64, share: Share| {
+                byte_count * share.select_range(PART_COUNT as usize).len() as u64 / u64::from(PART_COUNT)
+            };
+            let parts = stage.list_shard_shares(profile.layers.len() as u32);
+            parts.map(|(key, share)| select_bytes(get_shard_disk_bytes(&profile, key), share)).sum::<u64>()
                 + u64::from(stage.layer_count * chain.slot_count * chain.context_tokens)
-                    * profile.layers[0].kv_bytes_per_token
+                    * select_bytes(profile.layers[0].kv_bytes_per_token, stage.share)
         };
         chain.stages.iter().filter(|stage| stage.node == node).map(count_stage_bytes).sum::<u64>()
     };
@@ -188,7 +201,7 @@ impl World {
                 self.can_nodes_connect(from, to) && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
             };
             let first_view = self.find_process(chain.stages[0].node).map(|process| &process.view);
-            list_hops(chain).all(is_working)
+            list_links(chain).into_iter().all(is_working)
                 && first_view.is_some_and(|view| {
                     view.chains.iter().any(|chain| chain.id == *id && chain.phase == ChainPhase::Active)
                 })

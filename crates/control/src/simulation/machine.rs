@@ -8,8 +8,8 @@ use layerpool_membership::{
 };
 use layerpool_planner::{Hop, Workload, compute_stage_memory, get_required_budget_bytes};
 use layerpool_types::{
-    Availability, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId, ShardProfile, ShardSet,
-    StorageFacts,
+    Availability, ComputeSpeed, ContentHash, DividedTensors, LayerDivision, LinkEstimate, ModelProfile, NodeFacts,
+    NodeId, ShardProfile, ShardSet, Share, StorageFacts,
 };
 use rand::Rng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -41,6 +41,17 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     error_percent: 0,
 };
 
+/// From this seed on, machines compute so slowly that wired ones form groups.
+pub const FIRST_GROUP_SEED: u64 = 1_000_000;
+const GROUP_SPEED: ComputeSpeed = ComputeSpeed {
+    read_bytes_per_second: SPEED.read_bytes_per_second / 10_000,
+    matrix_operations_per_second: SPEED.matrix_operations_per_second / 10_000,
+    attention_operations_per_second: SPEED.attention_operations_per_second / 10_000,
+    ..SPEED
+};
+/// Of each divided tensor. It is also the number of KV heads.
+pub const PART_COUNT: u32 = 64;
+
 /// Models 0 to 4 need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.
 /// Model 3 has twice the layers, and model 4 half. Later ones have a quarter, for draft models and added models.
 pub fn build_workload(model_index: u8) -> Workload {
@@ -52,6 +63,14 @@ pub fn build_workload(model_index: u8) -> Workload {
         kv_bytes_per_token,
         ..ShardProfile::default()
     };
+    let divide_shard = |shard: ShardProfile| {
+        let ShardProfile { disk_bytes, resident_bytes, shared_read_bytes: read_bytes, matrix_operations, .. } = shard;
+        let dense =
+            DividedTensors { part_count: PART_COUNT, disk_bytes, resident_bytes, read_bytes, matrix_operations };
+        let heads = DividedTensors { part_count: PART_COUNT, ..DividedTensors::default() };
+        let division = LayerDivision { queries: heads, keys_and_values: heads, dense, ..LayerDivision::default() };
+        ShardProfile { division, ..shard }
+    };
     let (layer_count, layer_size_percent) = match model_index {
         0..3 => (LAYER_COUNT, 100),
         3 => (2 * LAYER_COUNT, 50),
@@ -62,8 +81,8 @@ pub fn build_workload(model_index: u8) -> Workload {
     let profile = ModelProfile {
         name: format!("model-{model_index}"),
         embedding: build_shard(100_000, 0),
-        layers: vec![layer; layer_count as usize],
-        head: build_shard(100_000, 0),
+        layers: vec![divide_shard(layer); layer_count as usize],
+        head: divide_shard(build_shard(100_000, 0)),
         activation_bytes_per_token: 1024,
         max_batch_rows: 32,
         context_limit: CONTEXT_TOKENS,
@@ -128,6 +147,8 @@ pub struct Machine {
     /// Only messages that fit one datagram reach or leave the machine.
     pub drops_large_packets: bool,
     pub shards: BTreeMap<ContentHash, ShardSet>,
+    pub slices: BTreeMap<(ContentHash, Share), ShardSet>,
+    pub forms_groups: bool,
     pub process: Option<Process>,
 }
 
@@ -162,6 +183,8 @@ impl Machine {
             write_delay: Duration::ZERO,
             drops_large_packets: false,
             shards: BTreeMap::new(),
+            slices: BTreeMap::new(),
+            forms_groups: false,
             process: None,
         }
     }
@@ -177,13 +200,14 @@ impl Machine {
             budget_bytes: self.budget_bytes,
             disk_budget_bytes: self.disk_budget_bytes,
             storage: self.storage.clone(),
-            speed: Some(SPEED),
+            speed: Some(if self.forms_groups { GROUP_SPEED } else { SPEED }),
             cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,
             resume_count: self.resume_count,
             is_terminating: self.is_terminating,
             drafter_outcome: self.process.as_ref().and_then(|process| process.worker.drafter_outcome.clone()),
             holdings: self.shards.clone().into_iter().collect(),
+            slice_holdings: self.slices.iter().map(|(&(model, share), keys)| (model, share, keys.clone())).collect(),
             ..NodeFacts::default()
         })
     }

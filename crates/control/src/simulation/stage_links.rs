@@ -1,12 +1,21 @@
 //! A model of running stages: the links of their ring, and the requests of their first stage.
 
 use super::world::World;
-use crate::{ChainView, ControlView, coordinator::list_hops, view::is_chain_for, worker::TaskId};
-use layerpool_types::{ChainId, ChainPhase, ChainReport, ChainUsage, HopFault, NodeId, StreamSummary};
+use crate::{ChainView, ControlView, view::is_chain_for, worker::TaskId};
+use layerpool_planner::{Hop, list_ring_hops};
+use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, ChainUsage, HopFault, NodeId, StreamSummary};
 use std::time::Duration;
 
 /// How long a chain link stays silent before its stage gives it up. A closed link is noticed at once.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
+
+/// The links that the stages of `chain` open, listed without the planner's `list_hops`.
+pub fn list_links(chain: &Chain) -> Vec<Hop> {
+    let list_member_links = |index: usize| {
+        chain.list_peer_members(index).map(move |peer| (chain.stages[index].node, chain.stages[peer].node))
+    };
+    list_ring_hops(&chain.stages).chain((0..chain.stages.len()).flat_map(list_member_links)).collect()
+}
 
 /// The state of one node's stages in one chain.
 #[derive(Clone, Copy, Default)]
@@ -56,7 +65,7 @@ impl World {
     ) -> ChainReport {
         let (id, now) = (self.machines[index].id, self.now);
         let is_loaded = |node: NodeId| self.find_links(node, chain.id).is_some();
-        let hops = list_hops(&chain.chain);
+        let hops = list_links(&chain.chain).into_iter();
         let down_hops: Vec<_> =
             hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
         let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));

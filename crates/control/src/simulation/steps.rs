@@ -120,8 +120,8 @@ impl World {
     /// Starts the machine as a new node.
     pub fn erase_disk(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        (machine.id, machine.disks, machine.shards) =
-            (generate_node_id(index, &mut self.random), Vec::new(), [].into());
+        (machine.id, machine.disks) = (generate_node_id(index, &mut self.random), Vec::new());
+        (machine.shards, machine.slices) = Default::default();
         self.start_process(index);
     }
 

@@ -1,6 +1,6 @@
 //! Drives a process's `WorkerCore` against models of its disk, its memory ledger and its stages.
 
-use super::{build_workload, stage_links::StageLinks, world::World};
+use super::{build_workload, machine::Machine, stage_links::StageLinks, world::World};
 use crate::{
     ControlView,
     worker::{Assignment, AttemptId, Conditions, Effect, Event, TaskId, WorkerCore},
@@ -8,7 +8,8 @@ use crate::{
 use layerpool_membership::MemberState;
 use layerpool_planner::{compute_node_bytes, get_usable_bytes, sum_shard_disk_bytes};
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DrafterOutcome, ModelProfile, NodeId, ShardKey, WorkerReport,
+    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DrafterOutcome, ModelProfile, NodeId, ShardKey, Share,
+    WorkerReport,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -100,7 +101,7 @@ impl World {
             }
         }
         if let Some(workload) = view.workload.as_ref().filter(|_| self.has_backups) {
-            self.fetch_shard(index, workload.model, view.backup_shards.iter().copied());
+            self.fetch_shard(index, workload.model, view.backup_shards.iter().map(|&key| (key, Share::WHOLE)));
         }
         let worker = self.get_worker(index);
         let (report, outcome) = (worker.core.build_report(), worker.core.build_drafter_outcome());
@@ -175,7 +176,8 @@ impl World {
         match &mut attempt.activity {
             Activity::Fetching { next_tick } if *next_tick <= tick_count => {
                 *next_tick = tick_count + 1;
-                let missing = self.fetch_shard(index, assignment.chain.model, assignment.shards.iter().copied());
+                let parts = assignment.shards.iter().map(|&key| (key, assignment.get_share(key)));
+                let missing = self.fetch_shard(index, assignment.chain.model, parts);
                 if missing.is_empty() {
                     self.get_attempt(index, id).activity = Activity::Idle;
                     return vec![Event::Fetched { profile }];
@@ -223,25 +225,41 @@ impl World {
         }
     }
 
-    /// Copies one of `keys` from a reachable holder, and returns those that were missing before.
-    fn fetch_shard(&mut self, index: usize, model: ContentHash, keys: impl Iterator<Item = ShardKey>) -> Vec<ShardKey> {
-        let missing = Vec::from_iter(keys.filter(|key| !self.has_shard(index, model, *key)));
-        let has_source = |key: &&ShardKey| {
-            (0..self.machines.len())
-                .any(|holder| self.has_shard(holder, model, **key) && self.can_connect(index, holder))
+    /// Copies one of `parts` from a reachable holder, or joins its whole shard from reachable slices. Returns the keys of
+    /// those that were missing before.
+    fn fetch_shard(
+        &mut self,
+        index: usize,
+        model: ContentHash,
+        parts: impl Iterator<Item = (ShardKey, Share)>,
+    ) -> Vec<ShardKey> {
+        let missing = Vec::from_iter(parts.filter(|part| !self.has_part(index, model, *part)));
+        let find_source = |&(key, share): &(ShardKey, Share)| {
+            let holders = (0..self.machines.len()).filter(|holder| self.can_connect(index, *holder));
+            if holders.clone().any(|holder| self.has_part(holder, model, (key, Share::WHOLE))) {
+                return Some((key, share));
+            }
+            let slices = holders.flat_map(|holder| &self.machines[holder].slices);
+            let slices = slices.filter(|((other, _), keys)| *other == model && keys.contains(&key));
+            Share::select_cover(slices.map(|((_, share), _)| ((), *share))).map(|_| (key, Share::WHOLE))
         };
         let is_due = !(self.machines[index].is_disk_full || self.machines[index].is_fetch_stalled)
             && self.tick_count.is_multiple_of(self.ticks_per_shard);
-        if let Some(key) = missing.iter().filter(|_| is_due).find(has_source) {
-            self.machines[index].shards.entry(model).or_default().insert(*key);
+        if let Some((key, share)) = missing.iter().filter(|_| is_due).find_map(find_source) {
+            let machine = &mut self.machines[index];
+            match share.is_whole() {
+                true => machine.shards.entry(model).or_default().insert(key),
+                false => machine.slices.entry((model, share)).or_default().insert(key),
+            };
             self.transfer_count += 1;
             self.publish_facts(index);
         }
-        missing
+        missing.into_iter().map(|(key, _)| key).collect()
     }
 
-    fn has_shard(&self, index: usize, model: ContentHash, key: ShardKey) -> bool {
-        self.machines[index].shards.get(&model).is_some_and(|keys| keys.contains(&key))
+    fn has_part(&self, index: usize, model: ContentHash, (key, share): (ShardKey, Share)) -> bool {
+        let Machine { shards, slices, .. } = &self.machines[index];
+        [shards.get(&model), slices.get(&(model, share))].into_iter().flatten().any(|keys| keys.contains(&key))
     }
 
     /// Whether gossip lists live holders for the missing shard that has the fewest, and none is reachable.
@@ -253,7 +271,8 @@ impl World {
                 live_members.filter(|(_, member)| member.facts.can_send_shard(model, key)).map(|(id, _)| *id),
             )
         };
-        let missing = assignment.shards.iter().filter(|key| !self.has_shard(index, model, **key));
+        let missing =
+            assignment.shards.iter().filter(|key| !self.has_part(index, model, (**key, assignment.get_share(**key))));
         let holders = missing.map(list_holders).min_by_key(Vec::len).unwrap_or_default();
         !holders.is_empty() && holders.iter().all(|holder| !self.can_nodes_connect(self.machines[index].id, *holder))
     }

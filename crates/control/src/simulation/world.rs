@@ -2,7 +2,7 @@
 
 use super::{
     checker::Checker,
-    machine::{Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
+    machine::{FIRST_GROUP_SEED, Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
     streams::Streams,
     worker::LOAD_TIME,
 };
@@ -114,6 +114,7 @@ impl World {
             event_count: 0,
             tick_count: 0,
         };
+        world.machines.iter_mut().for_each(|machine| machine.forms_groups = seed >= FIRST_GROUP_SEED);
         world.install_model_files(0);
         for (index, machine) in world.machines.iter_mut().enumerate() {
             machine.start_process(Duration::ZERO, index == 0, &mut world.random);

@@ -31,7 +31,7 @@ impl Assignment {
     }
 
     /// The part of the shard `key` that this node loads.
-    pub(super) fn get_share(&self, key: ShardKey) -> Share {
+    pub(crate) fn get_share(&self, key: ShardKey) -> Share {
         let stages = self.chain.stages.iter().filter(|stage| stage.node == self.node);
         let mut parts = stages.flat_map(|stage| stage.list_shard_shares(self.chain.get_layer_count()));
         parts.find(|&(other, _)| other == key).map_or(Share::WHOLE, |(_, share)| share)

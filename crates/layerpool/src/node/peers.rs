@@ -3,7 +3,7 @@
 use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_store::PeerDirectory;
-use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet};
+use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet, Share};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -25,6 +25,14 @@ impl PeerDirectory for GossipDirectory {
         let peers = members.iter().filter(|&(&id, member)| id != self.node_id && member.state != MemberState::Dead);
         let holders = peers.filter(|(_, member)| member.facts.can_send_shard(model, key));
         holders.map(|(&id, _)| id).collect()
+    }
+
+    fn list_slice_holders(&self, model: ContentHash, key: ShardKey) -> Vec<(NodeId, Share)> {
+        let members = self.members.borrow().clone();
+        let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+        live_members
+            .flat_map(|(&id, member)| member.facts.list_slice_shares(model, key).map(move |share| (id, share)))
+            .collect()
     }
 
     fn estimate_download_rate(&self, peer: NodeId) -> Option<u64> {

@@ -36,7 +36,7 @@ pub struct Simulation {
     pub error: Option<PlacementError>,
     pub state: PolicyState,
     planner: Planner,
-    downloads: Vec<(NodeId, ShardKey)>,
+    downloads: Vec<(NodeId, (ShardKey, Share))>,
     /// The bytes that have arrived for the last of `downloads`.
     download_credit: f64,
 }
@@ -205,10 +205,11 @@ impl Simulation {
         }
         self.check_invariants();
         let layer_count = self.workload.profile.layers.len() as u32;
-        let shards = self.list_stages().flat_map(|stage| stage.list_shards(layer_count).map(|key| (stage.node, key)));
-        self.downloads = shards.filter(|(node, key)| !self.pool.nodes[node].shards.contains(key)).collect();
+        let parts =
+            self.list_stages().flat_map(|stage| stage.list_shard_shares(layer_count).map(|part| (stage.node, part)));
+        self.downloads = parts.filter(|(node, (key, share))| !self.pool.nodes[node].has_share(*key, *share)).collect();
         // Interleaves the nodes, which download at the same time.
-        self.downloads.sort_by_key(|&(node, key)| ContentHash::hash_value(&(node, key)));
+        self.downloads.sort_by_key(|&(node, (key, _))| ContentHash::hash_value(&(node, key)));
         self.download_credit = 0.0;
     }
 
@@ -217,14 +218,15 @@ impl Simulation {
         let Some((_, change)) = self.history.last() else { return };
         self.download_credit +=
             if self.chains.len() > 1 { f64::INFINITY } else { change.transfer_bytes as f64 / change.transfer_seconds };
-        while let Some(&(node, key)) = self.downloads.last() {
-            let byte_count = get_shard_disk_bytes(&self.workload.profile, key) as f64;
+        while let Some(&(node, (key, share))) = self.downloads.last() {
+            let byte_count = get_share_disk_bytes(&self.workload.profile, key, share) as f64;
             if self.download_credit < byte_count {
                 return;
             }
             self.download_credit -= byte_count;
             self.transferred_bytes += byte_count;
-            self.pool.nodes.get_mut(&node).unwrap().shards.insert(key);
+            let node = self.pool.nodes.get_mut(&node).unwrap();
+            _ = if share.is_whole() { node.shards.insert(key) } else { node.slices.insert((key, share)) };
             self.downloads.pop();
         }
         self.chains.iter_mut().for_each(|current| current.phase = ChainPhase::Active);

@@ -116,6 +116,15 @@ impl PeerDirectory for TestDirectory {
         holders.map(|(id, _)| *id).collect()
     }
 
+    fn list_slice_holders(&self, model: ContentHash, key: ShardKey) -> Vec<(NodeId, layerpool_types::Share)> {
+        let list_shares = |(id, store): &(NodeId, Store)| {
+            let (id, slices) = (*id, store.watch_holdings().borrow().slices.clone());
+            let held = slices.into_iter().filter(move |(hash, _, keys)| *hash == model && keys.contains(&key));
+            held.map(move |(_, share, _)| (id, share))
+        };
+        self.1.lock().iter().flat_map(list_shares).collect()
+    }
+
     fn estimate_download_rate(&self, peer: NodeId) -> Option<u64> {
         Some(UPLINK_RATES.lock().get(&peer).copied().unwrap_or(1_000_000_000))
     }

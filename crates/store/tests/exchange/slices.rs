@@ -165,3 +165,56 @@ async fn a_selection_outside_the_shard_is_refused() {
     assert!(timeout(Duration::from_secs(1), fetch).await.is_err());
     assert_eq!(model.read_count.load(Ordering::Relaxed), 0);
 }
+
+/// Node 0 has the model and no longer announces it. The next three have the slices of layers 0 and 1.
+/// Node 5 has an unannounced slice of the second member.
+async fn start_group_without_holder(model: &Arc<TestModel>) -> Vec<Node> {
+    let nodes = start_nodes(6, model).await;
+    nodes[5].fetch_slices(model, 1, &[0]).await.unwrap();
+    nodes[4].fetch_layers(model, &[]).await.unwrap();
+    let fetches = nodes[1..4].iter().enumerate().map(|(index, node)| node.fetch_slices(model, index, &[0, 1]));
+    join_all(fetches).await.into_iter().for_each(Result::unwrap);
+    nodes[0].announced.lock().clear();
+    nodes[1..5].iter().for_each(Node::announce_shards);
+    nodes
+}
+
+#[tokio::test]
+async fn slices_are_joined_to_a_whole_shard_by_a_member_or_another_node() {
+    let model = TestModel::generate_random(11, 2);
+    let nodes = start_group_without_holder(&model).await;
+    for (node, layer) in [(&nodes[4], 0), (&nodes[2], 1)] {
+        node.fetch_layers(&model, &[layer]).await.unwrap();
+        assert_eq!(list_keys(&node.store, model.get_hash()), to_keys(&[layer]));
+        (0..3).for_each(|member_index| node.read_slice(&model, member_index, layer).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_new_share_is_joined_from_the_slices_of_other_shares() {
+    let model = TestModel::generate_random(12, 2);
+    let nodes = start_group_without_holder(&model).await;
+    nodes[4].fetch_slices(&model, 1, &[0, 1]).await.unwrap();
+    (0..2).for_each(|layer| nodes[4].read_slice(&model, 1, layer).unwrap());
+}
+
+#[tokio::test]
+async fn a_join_resumes_after_a_corrupt_slice_has_been_dropped_and_replaced() {
+    let model = TestModel::generate_random(13, 2);
+    let nodes = start_group_without_holder(&model).await;
+    for path in nodes[2].list_slice_paths() {
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let replace_slice = async {
+        while nodes[2].store.watch_holdings().borrow().slices[0].2.len() == 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(list_keys(&nodes[4].store, model.get_hash()), ShardSet::new());
+        nodes[5].announce_shards();
+    };
+    tokio::join!(nodes[4].fetch_layers(&model, &[0]), replace_slice).0.unwrap();
+    assert_eq!(nodes[4].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
+    assert!(nodes[4].store.get_received_bytes() < 3 * LAYER_BYTES / 2);
+}

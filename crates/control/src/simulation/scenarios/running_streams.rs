@@ -238,8 +238,11 @@ fn freeze_stage(world: &mut World, seed: u64, freeze_seconds: &[u64]) -> Result<
 fn sum_hop_penalties(world: &World) -> f64 {
     let state = &world.checker.newest;
     let policy = state.policy.get_row(&()).cloned().unwrap_or_default();
-    let hops =
-        state.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
+    let hops = state
+        .get_default_placement()
+        .chains
+        .iter_rows()
+        .flat_map(|(_, chain)| layerpool_planner::list_ring_hops(&chain.stages));
     hops.map(|hop| policy.get_hop_penalty(hop, state.header.clock_milliseconds)).sum()
 }
 
