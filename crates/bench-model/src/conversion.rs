@@ -1,7 +1,7 @@
 //! From a Granite checkpoint to a GGUF file that llama.cpp can quantize.
 
-use crate::{convert_to_f32, gather_records};
 use anyhow::{Context, Result, ensure};
+use layerpool_kernels::TensorType;
 use layerpool_model::bytes::{Extent, open_file};
 use layerpool_model::properties::{Properties, Property};
 use layerpool_model::{ModelFile, StoredTensor, file_set, gguf, safetensors};
@@ -90,7 +90,7 @@ fn convert_tensors(model: &ModelFile, has_output_matrix: bool) -> Result<Vec<(St
             let tensor = match info.name.trim_end_matches(".weight") {
                 "output" if !has_output_matrix => continue,
                 "attn_q" | "attn_k" => interleave_rotary_rows(tensor, header.config.key_size),
-                "attn_norm" | "ffn_norm" | "output_norm" | "ffn_gate_inp" => convert_to_f32(&tensor, 1.0)?,
+                "attn_norm" | "ffn_norm" | "output_norm" | "ffn_gate_inp" => convert_to_f32(&tensor)?,
                 _ => tensor,
             };
             tensors.push((format!("{prefix}{}", info.name), tensor));
@@ -103,6 +103,15 @@ fn convert_tensors(model: &ModelFile, has_output_matrix: bool) -> Result<Vec<(St
 fn interleave_rotary_rows(tensor: StoredTensor, head_size: usize) -> StoredTensor {
     let row_count = tensor.shape[1];
     let get_source_row = move |row: usize| row - row % head_size + row % 2 * head_size / 2 + row % head_size / 2;
-    let data = gather_records(&tensor.data, tensor.data.get_length() as usize / row_count, row_count, get_source_row);
+    let (source, row_bytes) = (tensor.data.clone(), tensor.data.get_length() as usize / row_count);
+    let read_row = move |row, bytes: &mut [u8]| source.read_at((get_source_row(row) * row_bytes) as u64, bytes);
+    let data = Extent::from_records(row_bytes, row_count, read_row);
     StoredTensor { data, ..tensor }
+}
+
+fn convert_to_f32(tensor: &StoredTensor) -> Result<StoredTensor> {
+    let mut values = vec![0.0; tensor.shape.iter().product()];
+    tensor.tensor_type.dequantize_row(&tensor.data.read_all("a tensor", u64::MAX)?, &mut values);
+    let data = Extent::from_bytes(values.iter().flat_map(|value| value.to_le_bytes()).collect());
+    Ok(StoredTensor { tensor_type: TensorType::F32, shape: tensor.shape.clone(), data })
 }

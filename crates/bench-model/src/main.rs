@@ -1,10 +1,9 @@
 use anyhow::Result;
-use clap::Parser;
-use layerpool_bench_model::{
-    WideningOptions, build_replay, compute_acceptance, convert_checkpoint, measure_outcomes, read_answers, widen_model,
-};
-use layerpool_model::bytes::Extent;
-use layerpool_model::{ModelError, ModelFile, PresetVariant, write_generated_file};
+use clap::{Parser, builder::RangedU64ValueParser};
+use layerpool_bench_model::{build_replay, compute_acceptance, convert_checkpoint, measure_outcomes, read_answers};
+use layerpool_hub::{ModelCache, ModelSource, open_model};
+use layerpool_model::bytes::open_file;
+use layerpool_model::{ModelError, PresetVariant, Widening, gguf, write_generated_file};
 use std::path::{Path, PathBuf};
 
 /// Writes and examines the models of the chat benchmark
@@ -17,16 +16,20 @@ enum Command {
     Widen {
         input_path: PathBuf,
         output_path: PathBuf,
-        #[command(flatten)]
-        options: WideningOptions,
+        /// Multiplies the query heads and the width of each feed-forward network
+        #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(1..=128))]
+        factor: usize,
+        /// The number of layers, a multiple of the input's
+        #[arg(long = "layers", value_name = "N", default_value_t = 96, value_parser = RangedU64ValueParser::<usize>::from(1..=1024))]
+        layer_count: usize,
     },
     /// Print, for each drafter, the fraction of the recorded positions at which it samples the model's token
     Acceptance {
         /// JSON lines, as `testbed measure --record` writes them
         record_path: PathBuf,
-        model_path: PathBuf,
+        model: ModelSource,
         #[arg(required = true)]
-        drafter_paths: Vec<PathBuf>,
+        drafters: Vec<ModelSource>,
         /// Write the first drafter's confidence and success at each position to this file
         #[arg(long = "outcomes", value_name = "FILE")]
         outcome_path: Option<PathBuf>,
@@ -56,15 +59,16 @@ fn main() -> Result<()> {
         Command::Convert { checkpoint_directory, output_path } => {
             write_generated_file(&convert_checkpoint(&checkpoint_directory)?, &output_path, &|_| {})?
         }
-        Command::Widen { input_path, output_path, options } => {
-            let original =
-                Extent::from_bytes(std::fs::read(&input_path).map_err(ModelError::attach_path(&input_path))?);
-            write_generated_file(&widen_model(original, &options)?, &output_path, &|_| {})?
+        Command::Widen { input_path, output_path, factor, layer_count } => {
+            let (name, original) = (input_path.display().to_string(), open_file(&input_path)?.0);
+            let (properties, tensors) = Widening::from_factor(factor, layer_count).widen_model(&name, original)?;
+            write_generated_file(&gguf::build_file(&properties, &tensors), &output_path, &|_| {})?
         }
-        Command::Acceptance { record_path, model_path, drafter_paths, outcome_path } => {
-            let model = ModelFile::open_path(&model_path)?;
-            let drafters =
-                drafter_paths.iter().map(|path| ModelFile::open_path(path)).collect::<Result<Vec<_>, _>>()?;
+        Command::Acceptance { record_path, model, drafters, outcome_path } => {
+            let cache = ModelCache::new(std::env::temp_dir());
+            let open_source = |source| open_model(source, &cache, &|_| {});
+            let (model, drafters) =
+                (open_source(&model)?, drafters.iter().map(open_source).collect::<Result<Vec<_>, _>>()?);
             let outcomes = measure_outcomes(&model, &drafters, &read_answers(&record_path, &model)?)?;
             outcomes.iter().for_each(|outcomes| println!("{:.4}", compute_acceptance(outcomes)));
             outcome_path.iter().try_for_each(|path| write_json(path, &outcomes[0]))?

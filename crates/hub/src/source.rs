@@ -4,7 +4,7 @@ use super::{Repository, hugging_face};
 use layerpool_model::error::{invalid, require};
 use layerpool_model::file_set::{LocalVariant, read_local_model};
 use layerpool_model::{
-    ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, ReplayFile, Result,
+    BenchmarkModel, ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, Result,
 };
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -14,26 +14,21 @@ use std::{env, fmt};
 /// For commands that a user waits for.
 const DEFAULT_HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// A GGUF file, a safetensors directory, `hf:OWNER/REPO[@REVISION][:QUANT]` or `synthetic:PRESET`.
+/// A GGUF file, a safetensors directory, `hf:OWNER/REPO[@REVISION][:QUANT]`, `synthetic:PRESET` or a benchmark's `SCHEME:FILE`.
 /// `Display` round-trips.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ModelSource {
     Path(PathBuf),
-    Hub {
-        repository: String,
-        revision: Option<String>,
-        quantization: Option<String>,
-    },
+    Hub { repository: String, revision: Option<String>, quantization: Option<String> },
     Synthetic(PresetVariant),
-    /// `replay:FILE`, a draft model for benchmarks.
-    Replay(PathBuf),
+    Benchmark(BenchmarkModel, PathBuf),
 }
 
 impl ModelSource {
     /// The local file or directory that the source reads.
     pub fn get_path_mut(&mut self) -> Option<&mut PathBuf> {
         match self {
-            Self::Path(path) | Self::Replay(path) => Some(path),
+            Self::Path(path) | Self::Benchmark(_, path) => Some(path),
             Self::Hub { .. } | Self::Synthetic(_) => None,
         }
     }
@@ -47,10 +42,10 @@ impl std::str::FromStr for ModelSource {
         let (scheme, rest) = text.trim().split_once(':').unwrap_or_default();
         match scheme.to_lowercase().as_str() {
             "synthetic" => Ok(Self::Synthetic(rest.parse()?)),
-            "replay" => Ok(Self::Replay(rest.into())),
             "hf" => parse_hub_source(rest).ok_or_else(|| invalid!("{text:?} is not hf:OWNER/REPO[@REVISION][:QUANT]")),
             "http" | "https" => Err(invalid!("{text:?} is a URL; name a hub model as hf:OWNER/REPO[:QUANT]")),
-            _ => Ok(Self::Path(text.into())),
+            scheme => Ok(BenchmarkModel::from_scheme(scheme)
+                .map_or(Self::Path(text.into()), |model| Self::Benchmark(model, rest.into()))),
         }
     }
 }
@@ -77,7 +72,7 @@ impl fmt::Display for ModelSource {
         match self {
             Self::Path(path) => path.display().fmt(formatter),
             Self::Synthetic(variant) => write!(formatter, "synthetic:{variant}"),
-            Self::Replay(path) => write!(formatter, "replay:{}", path.display()),
+            Self::Benchmark(model, path) => write!(formatter, "{}:{}", model.get_scheme(), path.display()),
             Self::Hub { repository, revision, quantization } => {
                 write!(formatter, "hf:{repository}")?;
                 revision.iter().try_for_each(|revision| write!(formatter, "@{revision}"))?;
@@ -165,7 +160,7 @@ pub fn verify_cached_files(source: &ModelSource, cache: &ModelCache) -> Result<O
 pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
     let (model, version) = match source {
         ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
-        ModelSource::Replay(path) => ReplayFile::open_model(path)?,
+        ModelSource::Benchmark(model, path) => model.open_model(path)?,
         ModelSource::Path(path) => read_local_model(path, cache.local_variant.as_ref())?,
         ModelSource::Hub { repository, revision, quantization } => {
             let repository = Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?;
@@ -195,7 +190,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn displayed_source_parses_to_itself(text in "(hf:|synthetic:|)([a-b./@:é ]{0,10}|moe|a/b@c:d)") {
+        fn displayed_source_parses_to_itself(text in "(hf:|synthetic:|replay:|)([a-b./@:é ]{0,10}|moe|a/b@c:d)") {
             if let Ok(source) = text.parse::<ModelSource>() {
                 prop_assert_eq!(source.to_string().parse::<ModelSource>().unwrap(), source);
             }

@@ -5,6 +5,7 @@
 
 mod architecture;
 mod assembly;
+mod benchmark;
 pub mod bytes;
 pub mod cache_file;
 mod compressed_attention;
@@ -37,6 +38,7 @@ mod tests;
 mod vision;
 
 pub use assembly::StoredTensor;
+pub use benchmark::{BenchmarkModel, ReplayFile, Widening};
 pub use config::*;
 pub use encoder::{EmbeddingSettings, EncoderConfig, TextEncoderConfig};
 pub use error::{ModelError, Result};
@@ -46,5 +48,5 @@ pub use metadata::{MetadataEncoding, ModelMetadata};
 pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use sampling::SamplingDefaults;
-pub use synthetic::{LatentShape, Preset, PresetVariant, ReplayFile, SyntheticSpec, write_generated_file};
+pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec, write_generated_file};
 pub use vision::{IDEFICS_BOUNDARY, TOWER_ROPE_BASE, VisionConfig};

@@ -10,7 +10,7 @@ mod writer;
 pub use defaults::KIMI_K2_EXPERT_COUNT;
 pub use reader::read_file;
 pub use vision::add_tower;
-pub use writer::{build_compact_file, build_file};
+pub use writer::build_file;
 
 use crate::architecture::find_architecture;
 use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};

@@ -8,16 +8,6 @@ use crate::properties::{Properties, Property};
 
 /// The bytes of a file, without copying the tensors. Numbers have the 32-bit types that llama.cpp requires.
 pub fn build_file(properties: &Properties, tensors: &[(String, StoredTensor)]) -> Extent {
-    build_compact_file(properties, tensors, |index| index)
-}
-
-/// Like [`build_file`], but the tensor at `index` refers to the data of the equal tensor at `find_data_index(index)`,
-/// which is at most `index`. llama.cpp refuses a file in which tensors share data.
-pub fn build_compact_file(
-    properties: &Properties,
-    tensors: &[(String, StoredTensor)],
-    find_data_index: impl Fn(usize) -> usize,
-) -> Extent {
     let mut header = HeaderWriter(MAGIC.to_vec());
     header.write_u32(3);
     header.write_count(tensors.len());
@@ -26,17 +16,13 @@ pub fn build_compact_file(
         header.write_string(key);
         header.write_property(property);
     }
-    let (mut parts, mut offsets, mut offset) = (Vec::new(), Vec::new(), 0);
-    for (index, (name, tensor)) in tensors.iter().enumerate() {
+    let (mut parts, mut offset) = (Vec::new(), 0);
+    for (name, tensor) in tensors {
         header.write_string(name);
         header.write_u32(tensor.shape.len() as u32);
         tensor.shape.iter().for_each(|&size| header.write_count(size));
         header.write_u32(if is_expert_table(name) { GGML_I32_ID } else { tensor.tensor_type.get_ggml_id() });
-        offsets.push(offset);
-        header.write_count(offsets[find_data_index(index)]);
-        if find_data_index(index) < index {
-            continue;
-        }
+        header.write_count(offset);
         let byte_count = tensor.data.get_length() as usize;
         let padded_bytes = byte_count.next_multiple_of(DEFAULT_ALIGNMENT);
         parts.extend([tensor.data.clone(), Extent::from_bytes(vec![0; padded_bytes - byte_count])]);

@@ -5,12 +5,10 @@
 
 mod k_quants;
 mod presets;
-mod replay;
 mod variant;
 mod weights;
 
 pub use presets::Preset;
-pub use replay::ReplayFile;
 pub use variant::PresetVariant;
 
 use crate::architecture::{Architecture, find_architecture};
@@ -40,7 +38,7 @@ const CONTROL_TOKENS: [&str; 3] = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"
 const MIN_VOCABULARY_SIZE: usize = 260;
 const WRITE_CHUNK_BYTES: usize = 4 << 20;
 /// Part of the key of cached manifests. Increment it when the same spec gives other bytes.
-const GENERATOR_VERSION: u32 = 1;
+pub(crate) const GENERATOR_VERSION: u32 = 1;
 
 /// A seeded model. Start from [`SyntheticSpec::build_small`] or [`Preset::get_spec`] and change fields.
 #[derive(Clone, Debug, PartialEq)]
