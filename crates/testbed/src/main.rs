@@ -33,6 +33,8 @@ enum Command {
     FollowUp(commands::durability::FollowUpOptions),
     /// Time how streams of a cluster that is already running resume after a fault on this machine
     Outage(commands::durability::OutageOptions),
+    /// Time how a cluster that is already running continues many chats after it has lost a machine
+    Takeover(commands::takeover::TakeoverOptions),
     /// Inject random faults under load, and check the record against the promises
     Faults(commands::faults::FaultsOptions),
     /// Compare measured link rates with shaped ones, and count the probes of an idle cluster
@@ -67,6 +69,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Durability(options) => commands::durability::run_durability(options).await,
         Command::FollowUp(options) => commands::durability::run_follow_up(options).await,
         Command::Outage(options) => commands::durability::run_outage(options).await,
+        Command::Takeover(options) => commands::takeover::run_takeover(options).await,
         Command::Faults(options) => commands::faults::run_faults(options),
         Command::Links(options) => commands::links::run_links(options).await,
         Command::Scale(options) => commands::scale::run_scale(options).await,

@@ -143,7 +143,7 @@ pub async fn run_outage(options: OutageOptions) -> Result<()> {
     write_json_lines(&options.record_path, &records)
 }
 
-async fn wait_until_healthy(endpoints: &[Endpoint]) -> Result<()> {
+pub async fn wait_until_healthy(endpoints: &[Endpoint]) -> Result<()> {
     for endpoint in endpoints {
         wait_until("every node is healthy", STEP_TIMEOUT, async || endpoint.check_health().await).await?;
     }

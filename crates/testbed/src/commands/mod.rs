@@ -13,6 +13,7 @@ pub mod placement;
 pub mod record;
 pub mod scale;
 pub mod speculation;
+pub mod takeover;
 pub mod up;
 
 use anyhow::{Context, Result};

@@ -8,7 +8,7 @@ mod streams;
 mod takeovers;
 
 pub use conversation::{Conversation, wait_until_copied};
-pub use streams::{complete_streams, describe_resumption, start_streams};
+pub use streams::{OpenStream, complete_streams, convert_to_answers, create_checked_request, describe_resumption, start_streams};
 
 use crate::faults::Disk;
 use crate::load::{ChatClient, RequestRecord};
@@ -16,7 +16,6 @@ use crate::{Cluster, status::ClusterStatus};
 use anyhow::{Context, Result};
 use serde_json::Value;
 use std::time::Duration;
-use streams::{OpenStream, create_checked_request};
 
 /// Above a cold prefill or a load of real-size layers on one core.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -94,14 +93,8 @@ impl<'a> Experiment<'a> {
         }
     }
 
-    /// The output of an unfinished stream becomes the answer to the same request with a lower `max_tokens`.
-    pub fn into_answers(mut self) -> Vec<RequestRecord> {
-        self.records.retain(|record| !record.logprobs.is_empty());
-        for record in self.records.iter_mut().filter(|record| record.finish_reason.is_none()) {
-            (record.request["max_tokens"], record.finish_reason) =
-                (record.logprobs.len().into(), Some("length".into()));
-        }
-        self.records
+    pub fn into_answers(self) -> Vec<RequestRecord> {
+        convert_to_answers(self.records)
     }
 
     fn create_client(&self) -> ChatClient {

@@ -58,3 +58,12 @@ pub fn describe_resumption(records: &[RequestRecord], return_time: f64) -> Strin
     let delays = Vec::from_iter(records.iter().filter_map(|record| record.measure_resumption(return_time)));
     format!("{} of {} streams continued, {delays:.2?} s after the stage was back", delays.len(), records.len())
 }
+
+/// The output of an unfinished stream becomes the answer to the same request with a lower `max_tokens`.
+pub fn convert_to_answers(mut records: Vec<RequestRecord>) -> Vec<RequestRecord> {
+    records.retain(|record| !record.logprobs.is_empty());
+    for record in records.iter_mut().filter(|record| record.finish_reason.is_none()) {
+        (record.request["max_tokens"], record.finish_reason) = (record.logprobs.len().into(), Some("length".into()));
+    }
+    records
+}
