@@ -10,6 +10,7 @@ const IDEAL_PATH: LinkEstimate = LinkEstimate {
     bits_per_second: u64::MAX,
     round_trip_microseconds: BASE_ROUND_TRIP_MICROSECONDS,
     spread_microseconds: 0,
+    was_wired: false,
     loss_per_million: 0,
 };
 
@@ -74,6 +75,7 @@ impl Fleet {
             round_trip_microseconds: path.round_trip_microseconds.saturating_add(round_trip),
             spread_microseconds: path.spread_microseconds.saturating_add(2 * link.spread_microseconds),
             loss_per_million: (path.loss_per_million + link.loss_per_million).min(1_000_000),
+            was_wired: false,
         }
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct Capacity<'a, 'b> {
     /// Running sums over the layers of the memory that a stage needs beyond `overhead_bytes`.
     memory_sums: Vec<u64>,
     pub model_disk_bytes: u64,
+    /// The search weighs the time of reads from disk by this.
+    pub disk_cost_factor: f64,
 }
 
 impl<'a, 'b> Capacity<'a, 'b> {
@@ -36,6 +38,7 @@ impl<'a, 'b> Capacity<'a, 'b> {
             context,
             cost_model: context.build_cost_model(slot_count),
             overhead_bytes,
+            disk_cost_factor: 1.0,
             memory_sums: compute_prefix_sums((0..context.layer_count as u32).map(get_layer_bytes)),
             model_disk_bytes: sum_model_disk_bytes(&workload.profile),
         }

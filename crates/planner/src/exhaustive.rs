@@ -85,6 +85,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
             },
             round_trip_microseconds: if is_wired { 150 } else { rng.random_range(2_000..40_000) },
             spread_microseconds: 0,
+            was_wired: false,
             loss_per_million: if is_wired { 0 } else { rng.random_range(0..20_000) },
         };
         let divisor = if rng.random_bool(0.15) { 10 } else { 1 };

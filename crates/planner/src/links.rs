@@ -12,6 +12,7 @@ const PRIOR: LinkEstimate = LinkEstimate {
     bits_per_second: 20_000_000,
     round_trip_microseconds: 20_000,
     spread_microseconds: 0,
+    was_wired: false,
     loss_per_million: 5_000,
 };
 /// A hop that is this many times slower than both access links crosses a bottleneck between its ends.
@@ -137,6 +138,7 @@ impl<'a> Links<'a> {
                 round_trip_microseconds: link.round_trip_microseconds.saturating_sub(access.round_trip_microseconds),
                 spread_microseconds: link.spread_microseconds.saturating_sub(access.spread_microseconds),
                 loss_per_million: link.loss_per_million.saturating_sub(access.loss_per_million),
+                was_wired: link.was_wired,
             };
             let [sources, destinations] = [from, to].map(|end| collect_side(&neighbors, end, fast_rate));
             if sources.is_disjoint(&destinations) {

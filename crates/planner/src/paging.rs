@@ -29,6 +29,8 @@ const MAX_ON_DISK_FRACTION: f64 = 0.3;
 const MIN_SPEED_FRACTION: f64 = 1.0 / 40.0;
 /// The most layers of a host, as a multiple of those that its memory holds.
 const MAX_MEMORY_FACTOR: f64 = 2.5;
+/// Makes the search minimize the bytes on disk.
+const LEAST_PAGING_COST_FACTOR: f64 = 1000.0;
 const STEP_BUDGET: usize = 10_000_000;
 /// A chain in memory replaces one with experts on disk unless it has less than this fraction of its tokens.
 const MIN_RESIDENT_FRACTION: f64 = 0.8;
@@ -64,7 +66,7 @@ impl DiskCost {
         Some(Self {
             memory_sums: (0..=capacity.context.layer_count).map(|end| capacity.get_stage_bytes(0..end)).collect(),
             free_bytes: usable_bytes.saturating_sub(capacity.get_stage_bytes(0..0)),
-            byte_load: capacity.cost_model.compute_disk_load(host.node, 1),
+            byte_load: capacity.cost_model.compute_disk_load(host.node, 1).multiply_by(capacity.disk_cost_factor),
         })
     }
 
@@ -168,7 +170,16 @@ pub(crate) fn search_paged_chain<'a>(
         let mut hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
         hosts.extend(small.into_iter().take(context.layer_count.saturating_sub(hosts.len())));
         let hosts = Vec::from_iter(hosts.into_iter().map(add_disk));
-        let layout = context.complete_paged_layout(&search_chain(&capacity, &hosts, options)?)?;
+        // The best chain may leave out so many slow or unstable machines that it exceeds `MAX_ON_DISK_FRACTION`.
+        let search_least_paging = || {
+            let mut capacity = Capacity::new(context, slot_count);
+            capacity.disk_cost_factor = LEAST_PAGING_COST_FACTOR;
+            let hosts = Vec::from_iter(hosts.iter().map(|host| Host { penalty: 0.0, ..host.clone() }));
+            let options = SearchOptions { movement_surcharge: 0.0, download_surcharge: 0.0, step_budget };
+            context.complete_paged_layout(&search_chain(&capacity, &hosts, options)?)
+        };
+        let layout =
+            context.complete_paged_layout(&search_chain(&capacity, &hosts, options)?).or_else(search_least_paging)?;
         Some((context.estimate_tokens(from_ref(&layout), slot_count, horizon), layout))
     };
     let candidates = list_host_sets(context, hosts).into_iter().filter_map(search_hosts);

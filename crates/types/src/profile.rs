@@ -248,6 +248,9 @@ pub struct LinkEstimate {
     #[serde(default)]
     pub spread_microseconds: u32,
     pub loss_per_million: u32,
+    /// An earlier estimate of the same interfaces was wired, so a lower rate or a longer round trip is congestion.
+    #[serde(default)]
+    pub was_wired: bool,
 }
 
 impl LinkEstimate {
@@ -256,7 +259,10 @@ impl LinkEstimate {
     pub fn is_wired(self) -> bool {
         const WIRED_BITS_PER_SECOND: u64 = 600_000_000;
         const WIRED_ROUND_TRIP_MICROSECONDS: u32 = 1500;
+        /// Full queues drop some pings too.
+        const MAX_CONGESTION_LOSS_PER_MILLION: u32 = 20_000;
         self.bits_per_second >= WIRED_BITS_PER_SECOND
+            || self.was_wired && self.loss_per_million < MAX_CONGESTION_LOSS_PER_MILLION
             || self.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && self.loss_per_million == 0
     }
 
@@ -273,6 +279,7 @@ impl LinkEstimate {
             round_trip_microseconds: self.round_trip_microseconds.saturating_add(next.round_trip_microseconds),
             spread_microseconds: self.spread_microseconds.saturating_add(next.spread_microseconds),
             loss_per_million: self.loss_per_million.saturating_add(next.loss_per_million),
+            was_wired: self.was_wired && next.was_wired,
         }
     }
 }

@@ -167,10 +167,13 @@ fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
             let select_bytes = |byte_count: u64, share: Share| {
                 byte_count * share.select_range(PART_COUNT as usize).len() as u64 / u64::from(PART_COUNT)
             };
+            // Nothing but experts can be on disk only.
+            let expert_bytes = u64::from(stage.layer_count) * select_bytes(profile.layers[0].expert_bytes, stage.share);
             let parts = stage.list_shard_shares(profile.layers.len() as u32);
             parts.map(|(key, share)| select_bytes(get_shard_disk_bytes(&profile, key), share)).sum::<u64>()
                 + u64::from(stage.layer_count * chain.slot_count * chain.context_tokens)
                     * select_bytes(profile.layers[0].kv_bytes_per_token, stage.share)
+                - stage.get_on_disk_bytes().min(expert_bytes)
         };
         chain.stages.iter().filter(|stage| stage.node == node).map(count_stage_bytes).sum::<u64>()
     };

@@ -23,12 +23,14 @@ pub const WIRED_LINK: LinkEstimate = LinkEstimate {
     bits_per_second: 1_000_000_000,
     round_trip_microseconds: 300,
     spread_microseconds: 0,
+    was_wired: false,
     loss_per_million: 0,
 };
 pub const WIRELESS_LINK: LinkEstimate = LinkEstimate {
     bits_per_second: 50_000_000,
     round_trip_microseconds: 20_000,
     spread_microseconds: 0,
+    was_wired: false,
     loss_per_million: 10_000,
 };
 
@@ -52,9 +54,33 @@ const GROUP_SPEED: ComputeSpeed = ComputeSpeed {
 /// Of each divided tensor. It is also the number of KV heads.
 pub const PART_COUNT: u32 = 64;
 
+/// This model and the next are models 0 and 1 as mixtures of experts.
+pub const FIRST_MIXTURE_INDEX: u8 = 250;
+
+/// Makes routed experts of 96% of each layer.
+pub fn add_experts(workload: &mut Workload) {
+    let profile = Arc::make_mut(&mut workload.profile);
+    (profile.expert_count, profile.active_expert_count) = (PART_COUNT, 4);
+    for layer in &mut profile.layers {
+        let scale_tensors = |percent: u64| {
+            let [disk_bytes, resident_bytes, read_bytes] = [layer.resident_bytes * percent / 100; 3];
+            let matrix_operations = layer.matrix_operations * percent / 100;
+            DividedTensors { part_count: PART_COUNT, disk_bytes, resident_bytes, read_bytes, matrix_operations }
+        };
+        (layer.division.dense, layer.division.experts) = (scale_tensors(4), scale_tensors(96));
+        (layer.shared_read_bytes, layer.expert_bytes) =
+            (layer.division.dense.read_bytes, layer.division.experts.read_bytes);
+    }
+}
+
 /// Models 0 to 4 need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.
 /// Model 3 has twice the layers, and model 4 half. Later ones have a quarter, for draft models and added models.
 pub fn build_workload(model_index: u8) -> Workload {
+    if let Some(dense_index) = model_index.checked_sub(FIRST_MIXTURE_INDEX) {
+        let mut workload = Workload { model: ContentHash([model_index; 32]), ..build_workload(dense_index) };
+        add_experts(&mut workload);
+        return workload;
+    }
     let build_shard = |bytes, kv_bytes_per_token| ShardProfile {
         disk_bytes: bytes,
         resident_bytes: bytes,
@@ -199,6 +225,7 @@ impl Machine {
             name: self.name.clone(),
             budget_bytes: self.budget_bytes,
             disk_budget_bytes: self.disk_budget_bytes,
+            disk_read_bytes_per_second: Some(1_000_000_000),
             storage: self.storage.clone(),
             speed: Some(if self.forms_groups { GROUP_SPEED } else { SPEED }),
             cpu_share_percent: self.cpu_share_percent,

@@ -34,6 +34,8 @@ pub enum Defect {
     UnsyncedPlan,
     /// The planner's profile has no KV cache.
     UncountedCache,
+    /// The planner's profile has experts where the model has pinned weights.
+    UncountedPinnedWeights,
     /// Workers report every chain as loaded and linked.
     EarlyActivation,
     /// The machine with the model files selects their content whenever it starts.
@@ -139,6 +141,9 @@ impl World {
         let mut workload = build_workload(model_index);
         if self.defect == Some(Defect::UncountedCache) {
             Arc::make_mut(&mut workload.profile).layers.iter_mut().for_each(|layer| layer.kv_bytes_per_token = 0);
+        }
+        if self.defect == Some(Defect::UncountedPinnedWeights) {
+            super::machine::add_experts(&mut workload);
         }
         let request = self.start_model_command(index, workload, false);
         self.submit_request(index, request);

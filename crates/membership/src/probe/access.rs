@@ -13,7 +13,7 @@ use crate::driver::PingSample;
 use crate::{AccessLink, Member, MemberState};
 use futures::{StreamExt, stream::FuturesUnordered};
 use layerpool_transport::{Interface, Path, Service};
-use layerpool_types::NodeId;
+use layerpool_types::{LinkEstimate, NodeId};
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
@@ -88,6 +88,8 @@ impl ForegroundTraffic {
 struct InterfaceState {
     history: RateHistory,
     pings: PingHistory,
+    /// `LinkEstimate::was_wired`. An interface keeps its medium.
+    was_wired: bool,
     /// The peers that answered the last full probe.
     peers: Vec<NodeId>,
     next_check_time: Instant,
@@ -104,6 +106,7 @@ impl InterfaceState {
         Self {
             history: RateHistory::default(),
             pings: PingHistory::default(),
+            was_wired: false,
             peers: Vec::new(),
             next_check_time: now,
             next_full_time: now,
@@ -518,6 +521,10 @@ impl AccessProber {
 
     /// Orders the interfaces by speed, and publishes the link of the fastest.
     fn publish_link(&mut self) {
+        for state in self.states.values_mut() {
+            let rates = state.history.compute_estimate();
+            state.was_wired |= rates.is_some_and(|rates| state.pings.proves_wired(rates.get_slower()));
+        }
         let driver = &self.prober.driver;
         let get_estimate = |interface: &Interface| self.states.get(&interface.address)?.history.compute_estimate();
         let mut interfaces = driver.transport.list_interfaces();
@@ -525,13 +532,16 @@ impl AccessProber {
         interfaces.sort_by_key(|interface| {
             std::cmp::Reverse(get_estimate(interface).and_then(|rates| rates.get_slower().checked_ilog2()))
         });
-        let fastest = interfaces
-            .first()
-            .and_then(|interface| Some((get_estimate(interface)?, &self.states[&interface.address].pings)));
+        let fastest =
+            interfaces.first().and_then(|interface| Some((get_estimate(interface)?, &self.states[&interface.address])));
+        let build_estimate = |state: &InterfaceState, rate| LinkEstimate {
+            was_wired: state.was_wired,
+            ..state.pings.build_estimate(rate)
+        };
         crate::interfaces::publish_interfaces(driver, interfaces);
         let link = AccessLink {
-            uplink: fastest.map(|(rates, pings)| pings.build_estimate(rates.uplink)).or(self.published.uplink),
-            downlink: fastest.map(|(rates, pings)| pings.build_estimate(rates.downlink)).or(self.published.downlink),
+            uplink: fastest.map(|(rates, state)| build_estimate(state, rates.uplink)).or(self.published.uplink),
+            downlink: fastest.map(|(rates, state)| build_estimate(state, rates.downlink)).or(self.published.downlink),
             is_inbound_blocked: self.is_inbound_blocked,
         };
         if is_significant_change(&self.published, &link, Instant::now() >= self.next_latency_time) {

@@ -117,7 +117,17 @@ impl PingHistory {
             spread_microseconds: count_microseconds(compute_spread(self.0.iter().flatten().copied(), round_trip)),
             // A ping crosses the link twice.
             loss_per_million: (lost_count * 500_000 / self.0.len().max(MIN_LOSS_SAMPLE_COUNT)) as u32,
+            was_wired: false,
         }
+    }
+
+    /// Whether the link is wired beyond the chance of a few fast pings.
+    pub fn proves_wired(&self, bits_per_second: u64) -> bool {
+        let mut link = self.build_estimate(bits_per_second);
+        if self.0.len() < MIN_LOSS_SAMPLE_COUNT {
+            link.round_trip_microseconds = u32::MAX;
+        }
+        link.is_wired()
     }
 }
 
@@ -130,7 +140,10 @@ pub(super) fn is_significant_change(old: &AccessLink, new: &AccessLink, includes
             let has_latency_changed =
                 exceeds(old.round_trip_microseconds.into(), new.round_trip_microseconds.into(), 1, 2_000)
                     || exceeds(old.loss_per_million.into(), new.loss_per_million.into(), 1, 16_000);
-            exceeds(old.bits_per_second, new.bits_per_second, 6, 0) || includes_latency && has_latency_changed
+            old.was_wired && !new.was_wired
+                || new.was_wired && !old.is_wired()
+                || exceeds(old.bits_per_second, new.bits_per_second, 6, 0)
+                || includes_latency && has_latency_changed
         }
         _ => old != new,
     };
@@ -185,6 +198,18 @@ mod tests {
         };
         let estimates = [record_samples(2, 18), record_samples(50, 1), record_samples(12, 2)];
         assert_eq!(estimates, [(2000, 0), (2000, 0), (2000, 1000)]);
+    }
+
+    #[test]
+    fn congestion_leaves_a_proven_link_wired() {
+        let mut pings = PingHistory::default();
+        pings.record_sample(Some(Duration::from_micros(900)));
+        assert!(!pings.proves_wired(100_000_000) && pings.proves_wired(1_800_000_000));
+        (0..PING_SAMPLE_COUNT).for_each(|index| pings.record_sample((index > 2).then_some(Duration::from_millis(9))));
+        let congested = pings.build_estimate(250_000_000);
+        assert!(!congested.is_wired() && LinkEstimate { was_wired: true, ..congested }.is_wired());
+        (0..8).for_each(|_| pings.record_sample(None));
+        assert!(!LinkEstimate { was_wired: true, ..pings.build_estimate(250_000_000) }.is_wired());
     }
 
     #[test]

@@ -216,13 +216,13 @@ impl Prober {
     /// One transfer is too short to show loss, which is taken from the two access links.
     fn build_hop_estimate(&self, to: NodeId, measurement: Measurement) -> LinkEstimate {
         let members = self.driver.members.borrow();
-        let get_loss =
-            |node| members.get(&node).and_then(|member| member.link.uplink).map_or(0, |link| link.loss_per_million);
+        let get_uplink = |node| members.get(&node).and_then(|member| member.link.uplink).unwrap_or_default();
+        let access_links = get_uplink(self.driver.transport.get_node_id()).join_in_series(get_uplink(to));
         LinkEstimate {
             bits_per_second: measurement.bits_per_second,
             round_trip_microseconds: estimate::count_microseconds(measurement.round_trip),
             spread_microseconds: estimate::count_microseconds(measurement.spread),
-            loss_per_million: get_loss(self.driver.transport.get_node_id()).saturating_add(get_loss(to)),
+            ..access_links
         }
     }
 

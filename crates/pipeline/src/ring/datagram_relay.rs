@@ -232,6 +232,7 @@ mod tests {
             bits_per_second: 100_000_000,
             round_trip_microseconds: 4000,
             spread_microseconds: 0,
+            was_wired: false,
             loss_per_million: 20_000,
         };
         assert!(link.may_lose_packets());

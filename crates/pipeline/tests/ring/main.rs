@@ -79,6 +79,7 @@ impl Cluster {
                 bits_per_second: 1 << 20,
                 round_trip_microseconds: 1,
                 spread_microseconds: 0,
+                was_wired: false,
                 loss_per_million: 1,
             };
             let link = random.random_bool(0.5).then_some(lossy_link);

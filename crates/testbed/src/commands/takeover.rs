@@ -119,7 +119,8 @@ async fn fetch_computed_counts(endpoints: &[Endpoint]) -> Result<u64> {
 
 /// The longest time without a token that ends in `period`, or with it.
 fn find_longest_gap(record: &RequestRecord, period: &Range<f64>) -> f64 {
-    let times = Vec::from_iter(record.chunk_times.iter().copied().filter(|&time| time < period.end).chain([period.end]));
+    let times =
+        Vec::from_iter(record.chunk_times.iter().copied().filter(|&time| time < period.end).chain([period.end]));
     times.windows(2).filter(|pair| pair[1] >= period.start).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)
 }
 

@@ -8,7 +8,9 @@ mod streams;
 mod takeovers;
 
 pub use conversation::{Conversation, wait_until_copied};
-pub use streams::{OpenStream, complete_streams, convert_to_answers, create_checked_request, describe_resumption, start_streams};
+pub use streams::{
+    OpenStream, complete_streams, convert_to_answers, create_checked_request, describe_resumption, start_streams,
+};
 
 use crate::faults::Disk;
 use crate::load::{ChatClient, RequestRecord};

@@ -14,6 +14,7 @@ mod interrupted_changes;
 mod lasting_faults;
 mod leader_changes;
 mod overlapping_repairs;
+mod paging;
 mod random_faults;
 mod random_models;
 mod removals;

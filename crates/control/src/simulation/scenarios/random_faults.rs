@@ -2,7 +2,7 @@
 
 use crate::commands::Request;
 use crate::simulation::{
-    machine::{LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
+    machine::{FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
     seeds::{assert_defect_caught, assert_seeds_pass},
     world::{Defect, World},
 };
@@ -20,6 +20,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Run {
     world: World,
+    /// Commands select this model or the next.
+    first_model_index: u8,
     budgets: Vec<u64>,
     /// A node's identity was destroyed, which can cost the quorum for good.
     has_lost_identity: bool,
@@ -49,8 +51,29 @@ fn run_faults(seed: u64, defect: Option<Defect>, has_streams: bool) -> Result<()
     world.ticks_per_shard = [1, 1, 20][random.random_range(0..3)];
     // Spares that have every layer are used without a grace period.
     (1..fleet.len()).filter(|_| random.random_bool(0.4)).for_each(|index| world.install_model_files(index));
+    run_world(world, 0, has_streams)
+}
+
+/// A mixture of experts on machines that hold from 10 of its 12 layers to a few more than all.
+fn run_short_pool(seed: u64) -> Result<(), String> {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let mut fleet = vec![(1, WIRED_LINK); random.random_range(1..=7)];
+    for _ in fleet.len()..random.random_range(10..=15) {
+        let index = random.random_range(0..fleet.len());
+        fleet[index].0 = LAYER_COUNT.min(fleet[index].0 + 1);
+    }
+    fleet.iter_mut().filter(|_| random.random_bool(0.2)).for_each(|machine| machine.1 = WIRELESS_LINK);
+    let mut world = World::new(seed, &fleet, None);
+    world.select_mixture();
+    world.run_until(RECOVERY_TIMEOUT * u32::from(random.random_bool(0.8)), World::has_recovered)?;
+    world.ticks_per_shard = [1, 1, 20][random.random_range(0..3)];
+    run_world(world, FIRST_MIXTURE_INDEX, random.random())
+}
+
+fn run_world(world: World, first_model_index: u8, has_streams: bool) -> Result<(), String> {
     let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();
-    let mut run = Run { world, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
+    let mut run =
+        Run { world, first_model_index, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
     run.inject_and_heal(has_streams).map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
 }
 
@@ -59,7 +82,7 @@ impl Run {
         let formation_time = Duration::from_millis(self.world.random.random_range(0..8000));
         self.world.run_for(formation_time)?;
         if self.world.random.random() {
-            self.world.set_model(0, 1);
+            self.world.set_model(0, self.first_model_index + 1);
         }
         // Faults that accumulate test the voters, and faults that are repaired test the plans.
         let repair_probability = self.world.random.random_range(0.0..1.0);
@@ -179,7 +202,7 @@ impl Run {
                 "pause or drain"
             }
             16 => {
-                world.set_model(index, (other % 2) as u8);
+                world.set_model(index, self.first_model_index + (other % 2) as u8);
                 "set the model at"
             }
             17 if other != 0 => {
@@ -274,7 +297,7 @@ impl Run {
         }
         self.world.run_until(QUORUM_TIMEOUT, World::has_converged)?;
         if self.world.list_views().any(|view| view.workload.is_none()) {
-            self.world.set_model(0, 0);
+            self.world.set_model(0, self.first_model_index);
         }
         Ok(())
     }
@@ -291,14 +314,19 @@ fn invariants_hold_and_service_returns_under_long_streams() {
 }
 
 #[test]
+fn invariants_hold_and_all_slots_return_with_experts_on_disk() {
+    assert_seeds_pass(60, run_short_pool);
+}
+
+#[test]
 fn same_seed_gives_same_state() {
-    let run_world = || {
+    let run_once = || {
         let mut world = World::new(5, &[(5, WIRELESS_LINK); 6], None);
         world.disturbance = 0.1;
         world.run_for(Duration::from_secs(30)).unwrap();
         (world.checker.newest.get_checksum(), world.random.random::<u64>())
     };
-    assert_eq!(run_world(), run_world());
+    assert_eq!(run_once(), run_once());
 }
 
 #[test]

@@ -176,7 +176,7 @@ fn convert_stage(stage: &released::Stage) -> Stage {
 fn convert_status(state: &released::State, epoch: u64, status: &released::ChainStatus) -> ChainStatus {
     let convert_hop = |hop: &released::LinkEstimate| {
         let released::LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million } = *hop;
-        LinkEstimate { bits_per_second, round_trip_microseconds, spread_microseconds: 0, loss_per_million }
+        LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million, ..LinkEstimate::default() }
     };
     let (clock_ms, is_active) = (state.header.clock_milliseconds, matches!(status.phase, released::ChainPhase::Active));
     ChainStatus {
