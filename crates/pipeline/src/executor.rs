@@ -88,6 +88,8 @@ pub trait ExecutorContext: Send + Sync {
     fn send_frame(&self, frame: Frame);
     /// To the member of this stage's group at `stage_index` of the chain.
     fn send_to_member(&self, stage_index: usize, message: MemberMessage);
+    /// Delivers the members' messages that have arrived, without waiting for a network thread to do so.
+    fn poll_members(&self) {}
     /// `work` has passed all layers of the stage.
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
     fn report_violation(&self, fence: Fence, reason: String);
@@ -193,6 +195,13 @@ impl Executor {
     /// Whether a job waits for the other members of the group.
     pub fn has_exchanges(&self) -> bool {
         self.queue.has_exchanges()
+    }
+
+    /// Call this often while the thread has nothing more urgent to do. It may send commands to the compute thread.
+    pub fn poll_members(&self) {
+        if self.has_exchanges() {
+            self.context.poll_members();
+        }
     }
 
     /// Whether the sampler thread of a session with a grammar has tasks left.

@@ -6,6 +6,7 @@ pub mod flow_control;
 pub mod frame;
 pub mod heartbeat;
 pub mod hop_health;
+pub mod inline_task;
 pub mod link;
 mod loss_detector;
 pub mod member_link;

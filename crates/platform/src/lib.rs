@@ -55,7 +55,7 @@ pub use socket_owner::is_proxy_socket;
 pub use swap::measure_swap_activity;
 pub use tcp_path::{TcpPath, read_tcp_path};
 pub use termination::delay_termination;
-pub use thread_priority::{lower_process_priority, lower_thread_priority};
+pub use thread_priority::{lower_process_priority, lower_thread_priority, request_short_time_slices};
 pub use throttle::ComputeThrottle;
 pub use type_ahead::TypeAheadMode;
 pub use worker_process::{

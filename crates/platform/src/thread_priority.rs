@@ -39,6 +39,26 @@ pub fn lower_thread_priority() -> io::Result<()> {
     if is_lowered { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// Lets the calling thread preempt a running one as soon as it wakes, instead of at the end of that thread's time slice
+/// of up to 4 ms. Its share of the core stays. Linux honors the request from version 6.12.
+pub fn request_short_time_slices() {
+    #[cfg(target_os = "linux")]
+    {
+        const MIN_SLICE_NANOSECONDS: u64 = 100_000;
+        // SAFETY: the structure consists of integers. Both calls get its address and size, and affect this thread only.
+        unsafe {
+            let mut attributes: libc::sched_attr = std::mem::zeroed();
+            let result = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of_val(&attributes), 0);
+            if result == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+                // Threads that this one starts keep the default.
+                attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
+                attributes.sched_runtime = MIN_SLICE_NANOSECONDS;
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
+    }
+}
+
 /// `lower_thread_priority` for every thread of this process.
 pub fn lower_process_priority() -> io::Result<()> {
     // On Linux, a process id selects one thread.

@@ -2,6 +2,7 @@
 //!
 //! When a plan commits, hundreds of nodes connect to the model's source at once, and nearly all of them wait.
 
+use socket2::SockRef;
 use std::io::{self, Cursor, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -14,12 +15,34 @@ const READ_BUFFER_BYTES: usize = 32 * 1024;
 
 pub(crate) struct BufferedSocket {
     pub socket: TcpStream,
+    /// See `Connection::enable_eager_reads`.
+    pub reads_eagerly: bool,
     unread: Option<Cursor<Vec<u8>>>,
 }
 
 impl From<TcpStream> for BufferedSocket {
     fn from(socket: TcpStream) -> Self {
-        Self { socket, unread: None }
+        Self { socket, reads_eagerly: false, unread: None }
+    }
+}
+
+impl BufferedSocket {
+    fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>> {
+        let is_ready = self.socket.poll_read_ready(context)?.is_ready();
+        if !is_ready && !self.reads_eagerly {
+            return Poll::Pending;
+        }
+        let mut bytes = Vec::with_capacity(READ_BUFFER_BYTES);
+        if is_ready {
+            return poll_read_buf(Pin::new(&mut self.socket), context, &mut bytes).map_ok(|_| bytes);
+        }
+        match SockRef::from(&self.socket).recv(bytes.spare_capacity_mut()) {
+            // SAFETY: `recv` has initialized the first `byte_count` bytes.
+            Ok(byte_count) => unsafe { bytes.set_len(byte_count) },
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+            Err(error) => return Poll::Ready(Err(error)),
+        }
+        Poll::Ready(Ok(bytes))
     }
 }
 
@@ -31,12 +54,7 @@ impl AsyncRead for BufferedSocket {
     ) -> Poll<io::Result<()>> {
         let mut unread = match self.unread.take() {
             Some(unread) => unread,
-            None => {
-                ready!(self.socket.poll_read_ready(context))?;
-                let mut bytes = Vec::with_capacity(READ_BUFFER_BYTES);
-                ready!(poll_read_buf(Pin::new(&mut self.socket), context, &mut bytes))?;
-                Cursor::new(bytes)
-            }
+            None => Cursor::new(ready!(self.poll_bytes(context))?),
         };
         let result = Pin::new(&mut unread).poll_read(context, destination);
         self.unread = (unread.position() < unread.get_ref().len() as u64).then_some(unread);
@@ -73,7 +91,23 @@ impl AsyncWrite for BufferedSocket {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    /// The runtime learns of arrivals only while the test awaits.
+    #[tokio::test]
+    async fn only_an_eager_socket_returns_bytes_before_the_runtime_has_noticed_them() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut reader = BufferedSocket::from(listener.accept().await.unwrap().0);
+        assert!(reader.read_u8().now_or_never().is_none());
+        std::io::Write::write_all(&mut writer, &[7]).unwrap();
+        while SockRef::from(&reader.socket).peek(&mut [std::mem::MaybeUninit::uninit()]).is_err() {}
+        assert!(reader.read_u8().now_or_never().is_none());
+        reader.reads_eagerly = true;
+        assert_eq!(reader.read_u8().now_or_never().unwrap().unwrap(), 7);
+        assert!(reader.read_u8().now_or_never().is_none());
+    }
 
     #[tokio::test]
     async fn buffer_keeps_the_order_and_is_freed_once_it_is_read() {

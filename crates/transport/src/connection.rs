@@ -72,6 +72,14 @@ impl Connection {
         Ok(())
     }
 
+    /// Makes each poll of a read ask the kernel, even before the runtime has noticed an arrival. A thread that spins
+    /// can then read at once. It has no effect on a tunneled connection.
+    pub fn enable_eager_reads(&mut self) {
+        if let Stream::Left(stream) = &mut *self.stream {
+            stream.get_mut().0.reads_eagerly = true;
+        }
+    }
+
     fn check_admission(&mut self) -> io::Result<()> {
         let revision = self.access.get_revision();
         if revision != self.checked_revision {

@@ -133,6 +133,7 @@ pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
     }
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(RUNTIME_THREAD_COUNT)
+        .on_thread_start(layerpool_platform::request_short_time_slices)
         .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()?;

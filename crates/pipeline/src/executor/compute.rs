@@ -135,7 +135,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
             if executors.values().any(|executor| executor.has_exchanges()) && !throttle.is_limiting() {
                 pool.set_spin_duration(BUSY_SPIN_DURATION);
             }
-            let Some(command) = wait_for_command(&mut pool, commands, may_spin) else { return };
+            let poll_members = || executors.values().for_each(|executor| executor.poll_members());
+            let Some(command) = wait_for_command(&mut pool, commands, may_spin, poll_members) else { return };
             first_command = Some(command);
         }
         for command in first_command.into_iter().chain(commands.try_iter()) {
@@ -188,9 +189,15 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
 }
 
 /// Also sets how long the threads spin in the next idle period.
-fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>, may_spin: bool) -> Option<Command> {
+fn wait_for_command(
+    pool: &mut ComputePool,
+    commands: &mpsc::Receiver<Command>,
+    may_spin: bool,
+    poll_members: impl Fn(),
+) -> Option<Command> {
     let started_at = Instant::now();
-    let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
+    let poll_command = || commands.try_recv().inspect_err(|_| poll_members()).ok();
+    let command = pool.spin_for_value(poll_command).or_else(|| commands.recv().ok())?;
     let expects_work = matches!(
         command,
         Command::Execute(_, ExecutorCommand::Submit(_) | ExecutorCommand::ApplyVerdict(_))

@@ -51,6 +51,10 @@ impl JobQueue {
         self.slots.iter().flatten().any(Job::is_exchanging)
     }
 
+    pub fn is_decode_exchanging(&self) -> bool {
+        self.slots.iter().flatten().any(|job| job.is_exchanging() && job.work.is_decode())
+    }
+
     /// Another member has computed the next block of the job. Repeat this after `push_job` if it came before.
     pub fn record_contribution(&mut self, key: WorkKey) {
         if let Some(job) = self.find_job(key) {

@@ -28,6 +28,9 @@ impl Executor {
             Some(Step::StartBackground(batch)) => self.start_background_batch(pool, &batch)?,
             Some(Step::ContinueBackground) => {
                 self.context.run_background_tasks(pool, BACKGROUND_POLL_INTERVAL.max(other_stage_time));
+                if self.queue.is_decode_exchanging() {
+                    self.context.poll_members();
+                }
                 self.speed_meter.lock().record_time(self.measure_time_since(started_at));
                 self.queue.record_prompt_time(self.measure_time_since(started_at).as_secs_f32());
             }

@@ -9,6 +9,7 @@ use crate::{
         frame::Frame,
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, SUSPECT_SILENCE_TIMEOUT, limit_time, read_within},
         hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
+        inline_task::yield_if_inline,
     },
 };
 use layerpool_transport::{Connection, Service, Transport, write_message};
@@ -430,7 +431,10 @@ pub async fn read_frames<F: LinkFrame>(
         match read_within::<LinkMessage<F>>(reader, SILENCE_TIMEOUT).await? {
             LinkMessage::Heartbeat(_) | LinkMessage::Acknowledgement { .. } | LinkMessage::Release { .. } => {}
             LinkMessage::Handover => return Ok(()),
-            LinkMessage::Fragment(bytes) => decode_payload(&mut bulk_payload, &bytes, max_payload_bytes)?,
+            LinkMessage::Fragment(bytes) => {
+                decode_payload(&mut bulk_payload, &bytes, max_payload_bytes)?;
+                yield_if_inline().await;
+            }
             LinkMessage::Frame(frame, bytes) => {
                 let mut frame = frame.into_owned();
                 let mut payload = if frame.is_bulk() { std::mem::take(&mut bulk_payload) } else { Vec::new() };
@@ -486,6 +490,7 @@ async fn write_frames<F: LinkFrame, T>(
         for fragment in fragments.chunks(FRAGMENT_BYTES) {
             write_message(writer, &LinkMessage::<F>::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
             write_interactive_frames(writer, queues).await?;
+            yield_if_inline().await;
         }
         write_frame(writer, &frame).await?;
     }

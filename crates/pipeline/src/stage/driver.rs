@@ -20,7 +20,7 @@ use crate::{
         frame::{Fence, Frame, MemberMessage, PageMessage, Work},
         heartbeat::MAX_MESSAGE_BYTES,
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
-        member_link::MemberSender,
+        member_link::{MemberReaders, MemberSender},
     },
     scheduler::{ChainEstimate, DraftRun, Output, RequestId, TileId},
     stage::leases::LeaseQuery,
@@ -84,6 +84,7 @@ pub struct StageDriver {
     pub issued_chunks: ChunkBuffer,
     pub members: MemberSender,
     pub member_links: MemberLinks,
+    pub member_readers: MemberReaders,
     pub pages: StagePages,
     pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
     pub tile_encoder: Option<TileEncoder>,
@@ -300,7 +301,7 @@ impl StageDriver {
         let (compute, executor_id, commands) = (self.host.compute.clone(), self.executor_id, self.commands.clone());
         let max_bytes = MAX_MESSAGE_BYTES + MAX_PAYLOAD_FACTOR * self.max_activation_bytes;
         self.member_links.replacements.insert(stage_index, replacements);
-        self.member_links.tasks.spawn(stage_index, async move {
+        let read_messages = async move {
             let forward_message = |mut message: MemberMessage| match message.take_work_frame() {
                 Some(frame) => _ = commands.send(StageCommand::AcceptMemberWork(Box::new(frame))),
                 None => compute.send_command(Command::Execute(
@@ -311,7 +312,9 @@ impl StageDriver {
             let Err(error) =
                 run_inbound_link(connection, replacement_receiver, &compute, max_bytes, forward_message).await;
             error
-        });
+        };
+        let task = self.member_readers.replace_task(stage_index);
+        self.member_links.tasks.spawn(stage_index, task.run_future(read_messages));
     }
 }
 
@@ -319,6 +322,7 @@ impl StageDriver {
 pub struct ExecutorDriver {
     pub outbound: FrameSender,
     pub members: MemberSender,
+    pub member_readers: MemberReaders,
     pub page_writer: PageWriter,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub statistics: Arc<Statistics>,
@@ -335,6 +339,10 @@ impl ExecutorContext for ExecutorDriver {
 
     fn send_to_member(&self, stage_index: usize, message: MemberMessage) {
         self.members.send_message(stage_index, message);
+    }
+
+    fn poll_members(&self) {
+        self.member_readers.poll_tasks();
     }
 
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {

@@ -16,7 +16,7 @@ use crate::{
         flow_control::BufferLimits,
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
-        member_link::MemberSender,
+        member_link::{MemberReaders, MemberSender},
     },
     routing::{
         name_resolver::NameResolver, open_streams::fetch_stream_numbers, request_server::serve_request,
@@ -241,20 +241,25 @@ impl StageHost {
             (&resources.model, profile),
         );
         let tile_encoder = TileEncoder::from_resources(&resources, &self.compute);
-        let mut members = MemberSender::default();
-        let member_links = Vec::from_iter(chain.list_peer_members(stage_index).map(|peer_index| OutboundLink {
-            transport: self.transport.clone(),
-            compute: self.compute.clone(),
-            node: chain.stages[peer_index].node,
-            address: StageAddress { stage_index: peer_index, ..address },
-            member_index: Some(stage_index),
-            queues: members.add_member(peer_index),
-            events: event_sender.clone(),
-            fault: watch::Sender::new(None),
+        let (mut members, member_readers) = (MemberSender::default(), MemberReaders::default());
+        let member_links = Vec::from_iter(chain.list_peer_members(stage_index).map(|peer_index| {
+            let (queues, task) = members.add_member(peer_index);
+            let link = OutboundLink {
+                transport: self.transport.clone(),
+                compute: self.compute.clone(),
+                node: chain.stages[peer_index].node,
+                address: StageAddress { stage_index: peer_index, ..address },
+                member_index: Some(stage_index),
+                queues,
+                events: event_sender.clone(),
+                fault: watch::Sender::new(None),
+            };
+            (link, task)
         }));
         let context = ExecutorDriver {
             outbound: outbound.clone(),
             members: members.clone(),
+            member_readers: member_readers.clone(),
             page_writer: pages.writer.clone(),
             commands: command_sender.clone(),
             statistics: self.statistics.clone(),
@@ -266,7 +271,7 @@ impl StageHost {
         self.stages.lock().insert(address, registration);
         self.stage_start.notify_waiters();
         let (fault, hop_fault) = watch::channel(None);
-        let member_faults = member_links.iter().map(|link| (link.node, link.fault.subscribe()));
+        let member_faults = member_links.iter().map(|(link, _)| (link.node, link.fault.subscribe()));
         let hop_faults = std::iter::once((next_node, hop_fault)).chain(member_faults).collect();
         let link = OutboundLink {
             transport: self.transport.clone(),
@@ -290,6 +295,7 @@ impl StageHost {
             issued_chunks: Default::default(),
             members,
             member_links: Default::default(),
+            member_readers,
             pages,
             drafter: None,
             tile_encoder,
@@ -304,7 +310,8 @@ impl StageHost {
             tokio::spawn(driver.run_protocol(commands, outbound_events)),
             tokio::spawn(drafter_link),
         ];
-        let member_tasks = member_links.into_iter().map(|link| tokio::spawn(link.maintain_connection()));
+        let member_tasks =
+            member_links.into_iter().map(|(link, task)| tokio::spawn(task.run_future(link.maintain_connection())));
         let _tasks = tasks.into_iter().chain(member_tasks).map(AbortOnDropHandle::new).collect();
         RunningStage {
             host: self.clone(),
@@ -345,6 +352,9 @@ impl StageHost {
 
     async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
         let LinkRequest { address, member_index, .. } = read_within(&mut connection, SILENCE_TIMEOUT).await?;
+        if member_index.is_some() {
+            connection.enable_eager_reads();
+        }
         while !self.compute.is_stalled() {
             let stage_start = self.stage_start.notified();
             if let Some(stage) = self.find_receiver(connection.get_peer(), address, member_index) {
