@@ -35,8 +35,8 @@ pub(crate) enum Request {
     /// Answered by `true` once the store has changed since this connection's previous listing, or by `false` before `IO_TIMEOUT`.
     /// `is_complete` is false if the sender has skipped a listed file, or a listing was truncated.
     AwaitChange { is_complete: bool },
-    /// Answered by a `Listing` of all segments that have one of `sections`.
-    ListSegments { format_tag: FormatTag, sections: BTreeSet<u32> },
+    /// Answered by the store's revision, and a `Listing` of the segments after `min_revision` that have one of `sections`.
+    ListSegments { format_tag: FormatTag, sections: BTreeSet<u32>, min_revision: u64 },
 }
 
 /// In the order in which to copy them.

@@ -24,7 +24,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::{
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -41,6 +41,9 @@ const MAX_COPY_DELAY: Duration = Duration::from_secs(2);
 /// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 const MAX_BATCH_FILE_COUNT: usize = 32;
+/// Several sources are copied at once, since each copy waits for two disks and a round trip.
+const COPY_PERMIT_COUNT: u32 = 4;
+const COPY_PERMIT_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyPurpose {
@@ -52,6 +55,26 @@ pub enum CopyPurpose {
 
 /// The sections that are copied from each node.
 pub type PageSources = BTreeMap<(NodeId, CopyPurpose), BTreeSet<u32>>;
+
+/// Bounds the memory and the rate of the copies of one purpose.
+pub(crate) struct CopyLimiter {
+    permits: Semaphore,
+    /// Until then, the copies that have started use up the rate.
+    end_time: Mutex<Instant>,
+}
+
+impl CopyLimiter {
+    pub fn new() -> Self {
+        Self { permits: Semaphore::new(COPY_PERMIT_COUNT as usize), end_time: Instant::now().into() }
+    }
+
+    /// Returns when a copy that takes `duration` of the rate may release its permits.
+    fn reserve_time(&self, duration: Duration) -> Instant {
+        let mut end_time = self.end_time.lock();
+        *end_time = Instant::now().max(*end_time) + duration;
+        *end_time
+    }
+}
 
 pub(crate) struct Follower {
     pub node: NodeId,
@@ -207,6 +230,7 @@ impl PageService {
             Request::ListChanges { format_tag: format.compute_tag(), sections: sections.clone(), purpose: *purpose };
         let (mut is_complete, mut skipped_bytes, mut is_first_listing) = (true, 0, true);
         let mut batches = VecDeque::new();
+        segments.restart_listing();
         loop {
             follower.expect_copy(MAX_COPY_DELAY);
             let listing: Listing = client.send_request(&request).await?;
@@ -257,11 +281,18 @@ impl PageService {
                 }
                 // On a link that cannot carry both, pages come first.
                 let deadline = Instant::now() + POLL_INTERVAL;
-                let batches = split_into_batches(self.find_missing_files(listing, sections).await?);
-                for files in batches.take_while(|_| Instant::now() < deadline) {
+                let mut batches = split_into_batches(self.find_missing_files(listing, sections).await?).peekable();
+                while let Some(files) = batches.next_if(|_| Instant::now() < deadline) {
                     self.copy_files(&mut client, follower, files).await?;
                 }
                 *follower.backlog.lock() = None;
+                // One missing segment would make all later ones of its page useless.
+                if batches.peek().is_some() {
+                    segments.restart_listing();
+                    is_first_listing = false;
+                    sleep_until(poll_time).await;
+                    continue;
+                }
             }
             is_first_listing = false;
             sleep_until(poll_time).await;
@@ -308,7 +339,9 @@ impl PageService {
         follower: &Follower,
         mut files: Vec<MissingFile>,
     ) -> io::Result<u64> {
-        let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
+        let limiter = &self.copy_limiters[usize::from(follower.purpose != CopyPurpose::Serving)];
+        let permit_count = files.iter().map(MissingFile::count_bytes).sum::<u64>().div_ceil(COPY_PERMIT_BYTES);
+        let _permits = limiter.permits.acquire_many(permit_count.clamp(1, COPY_PERMIT_COUNT.into()) as u32).await;
         // A request or another source may have supplied a page since the listing.
         files.retain(|MissingFile { id, .. }| {
             id.list_sections().any(|section| self.store.lock_index().find_file(id.name, section).is_none())
@@ -321,7 +354,7 @@ impl PageService {
         };
         let files = self.run_blocking(select_files).await.unwrap_or_default();
         let (selected_bytes, generation) = (files.iter().map(MissingFile::count_bytes).sum(), client.generation);
-        let paced_until = Instant::now() + self.compute_copy_duration(follower, selected_bytes)?;
+        let paced_until = limiter.reserve_time(self.compute_copy_duration(follower, selected_bytes)?);
         let received = fetch_files(client, files).await?;
         let write_files = move |store: &PageStore| {
             let failures = received.iter().filter(|(file, bytes, authenticators)| {

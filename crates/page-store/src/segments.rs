@@ -5,15 +5,15 @@ use crate::{
     PageFormat, PageKey, PageReader, PageService, PageStore,
     file::FileId,
     key::{FormatTag, PageName},
-    protocol::{ListedFile, Listing, PageBuffer, PeerClient, Request},
+    protocol::{ListedFile, Listing, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request},
     reader::RemoteSource,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{cmp::Reverse, collections::BTreeSet, io, time::Duration};
 use tokio::time::Instant;
 
-/// The newest of a listing: 16 for each of 64 streams. Older ones are left from streams that a fault has ended.
-const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
+/// A slow stream has a segment for each token of its last page, so backups list all of them only at this interval.
+const COMPLETE_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 const LISTING_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Where the segments of one page are.
@@ -25,13 +25,21 @@ pub struct SegmentLocations {
 }
 
 impl PageStore {
-    /// The segments that have one of `sections`, oldest first.
-    pub(crate) fn list_segments(&self, format_tag: FormatTag, sections: &BTreeSet<u32>) -> Listing {
+    /// The current revision, and the newest segments after `min_revision` that have one of `sections`, oldest first.
+    pub(crate) fn list_segments(
+        &self,
+        format_tag: FormatTag,
+        sections: &BTreeSet<u32>,
+        min_revision: u64,
+    ) -> (u64, Listing) {
         let index = self.lock_index();
-        let files = index.list_format_files(format_tag).filter(|(id, _)| id.select_sections(sections).next().is_some());
-        let mut files = Vec::from_iter(files);
+        let mut files = Vec::from_iter(
+            index
+                .list_format_files(format_tag)
+                .filter(|(id, entry)| entry.revision > min_revision && id.select_sections(sections).next().is_some()),
+        );
         files.sort_by_key(|(_, entry)| Reverse(entry.revision));
-        files.into_iter().take(MAX_LISTED_SEGMENT_COUNT).rev().map(ListedFile::from).collect()
+        (index.get_revision(), files.into_iter().take(MAX_LISTED_FILE_COUNT).rev().map(ListedFile::from).collect())
     }
 }
 
@@ -41,10 +49,10 @@ impl PageReader {
     pub async fn locate_segments(&self, keys: &[PageKey]) -> SegmentLocations {
         let names = BTreeSet::from_iter(keys.iter().map(PageKey::derive_name));
         let Some(&PageName { format_tag, .. }) = names.first() else { return SegmentLocations::default() };
-        let local = self.service.store.list_segments(format_tag, &self.sections.iter().copied().collect());
-        let has_section = |listing: &Listing, section: &u32| {
-            listing.iter().any(|file| names.contains(&file.id.name) && file.id.locate_section(*section).is_some())
-        };
+        let (_, mut local) = self.service.store.list_segments(format_tag, &self.sections.iter().copied().collect(), 0);
+        local.retain(|file| names.contains(&file.id.name));
+        let has_section =
+            |listing: &Listing, section: &u32| listing.iter().any(|file| file.id.locate_section(*section).is_some());
         let mut missing_sections =
             Vec::from_iter(self.sections.iter().copied().filter(|section| !has_section(&local, section)));
         let fetch_listing =
@@ -53,8 +61,9 @@ impl PageReader {
         let mut answers = FuturesUnordered::from_iter(indexes.map(fetch_listing));
         let mut remote = vec![Listing::new(); self.sources.len()];
         while !missing_sections.is_empty()
-            && let Some((index, listing)) = answers.next().await
+            && let Some((index, mut listing)) = answers.next().await
         {
+            listing.retain(|file| names.contains(&file.id.name));
             missing_sections.retain(|section| !has_section(&listing, section));
             remote[index] = listing;
         }
@@ -67,9 +76,9 @@ impl PageReader {
         if let Some((_, listing)) = recent.as_ref().filter(|(time, _)| time.elapsed() < LISTING_LIFETIME) {
             return listing.clone();
         }
-        let request = Request::ListSegments { format_tag, sections: source.follower.sections.clone() };
-        let listing = self.query_source(source, &request).await;
-        recent.insert((Instant::now(), listing.unwrap_or_default())).1.clone()
+        let request = Request::ListSegments { format_tag, sections: source.follower.sections.clone(), min_revision: 0 };
+        let (_, listing): (u64, Listing) = self.query_source(source, &request).await.unwrap_or_default();
+        recent.insert((Instant::now(), listing)).1.clone()
     }
 
     /// The verified plaintext of a segment, if all sections exist and have at most `max_bytes` together.
@@ -95,11 +104,20 @@ fn find_section_bytes(listing: &Listing, name: PageName) -> Option<usize> {
     listing.iter().find(|file| file.id.name == name).and_then(|file| file.id.compute_section_bytes(file.byte_count))
 }
 
-/// The segments that a backup has seen at its source.
+/// What a backup knows about the segments of its source.
 #[derive(Default)]
-pub(crate) struct SegmentCopies(BTreeSet<FileId>);
+pub(crate) struct SegmentCopies {
+    listed: BTreeSet<FileId>,
+    /// Of the source's last listing, and when the next complete one is due. `None` makes it due at once.
+    progress: Option<(u64, Instant)>,
+}
 
 impl SegmentCopies {
+    /// Makes the next call of `fetch_changes` return all segments again, as after a new connection or skipped copies.
+    pub fn restart_listing(&mut self) {
+        self.progress = None;
+    }
+
     /// Deletes the copies of the segments that the source has replaced by a page, and returns its new segments.
     pub async fn fetch_changes(
         &mut self,
@@ -107,14 +125,28 @@ impl SegmentCopies {
         client: &mut PeerClient,
         (format, sections): (PageFormat, &BTreeSet<u32>),
     ) -> io::Result<Listing> {
-        let request = Request::ListSegments { format_tag: format.compute_segment_tag(), sections: sections.clone() };
-        let mut listing: Listing = client.send_request(&request).await?;
-        let known = std::mem::replace(&mut self.0, listing.iter().map(|file| file.id).collect());
-        let obsolete = Vec::from_iter(known.difference(&self.0).copied());
+        let mut fetch_listing = async |min_revision| {
+            let (format_tag, sections) = (format.compute_segment_tag(), sections.clone());
+            client.send_request::<(u64, Listing)>(&Request::ListSegments { format_tag, sections, min_revision }).await
+        };
+        if let Some((revision, due_time)) = self.progress.filter(|(_, due_time)| Instant::now() < *due_time) {
+            let (revision, listing) = fetch_listing(revision).await?;
+            // The last change of a stream is a deletion, which only a complete listing shows.
+            if !listing.is_empty() {
+                self.listed.extend(listing.iter().map(|file| file.id));
+                self.progress = Some((revision, due_time));
+                return Ok(listing);
+            }
+        }
+        let (revision, mut listing) = fetch_listing(0).await?;
+        let known = std::mem::replace(&mut self.listed, listing.iter().map(|file| file.id).collect());
+        let obsolete = Vec::from_iter(known.difference(&self.listed).copied());
         if !obsolete.is_empty() {
             service.run_blocking(move |store| store.delete_files_within(obsolete)).await;
         }
-        listing.retain(|file| !known.contains(&file.id));
+        if self.progress.replace((revision, Instant::now() + COMPLETE_LISTING_INTERVAL)).is_some() {
+            listing.retain(|file| !known.contains(&file.id));
+        }
         Ok(listing)
     }
 }

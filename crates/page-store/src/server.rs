@@ -47,8 +47,9 @@ impl PageService {
                     Request::Read { name, sections, section_bytes } => {
                         self.send_sections(&mut connection, name, sections, section_bytes).await
                     }
-                    Request::ListSegments { format_tag, sections } => {
-                        write_message(&mut connection, &self.store.list_segments(format_tag, &sections)).await
+                    Request::ListSegments { format_tag, sections, min_revision } => {
+                        write_message(&mut connection, &self.store.list_segments(format_tag, &sections, min_revision))
+                            .await
                     }
                     Request::AwaitChange { is_complete } => {
                         if let Some(progress) = &progress {

@@ -3,7 +3,7 @@
 use crate::{
     MissingBytes, PageStore,
     protocol::{PeerClient, Request},
-    replication::Follower,
+    replication::{CopyLimiter, Follower},
     server::CopyProgress,
 };
 use layerpool_transport::{Service, Transport};
@@ -52,8 +52,8 @@ pub struct PageService {
     page_runtime: Handle,
     pub(crate) estimate_link: LinkEstimator,
     pub(crate) upload_permits: Arc<Semaphore>,
-    /// For serving and for backups. Held during the copy of one file, which bounds the memory and rate of copies.
-    pub(crate) copy_permits: [Semaphore; 2],
+    /// For serving and for backups.
+    pub(crate) copy_limiters: [CopyLimiter; 2],
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
     /// When the replaced stages of each node stopped; `None` while they run.
     pub(crate) drain_end_times: Mutex<BTreeMap<NodeId, Option<Instant>>>,
@@ -87,7 +87,7 @@ impl PageService {
             page_runtime: runtime.handle().clone(),
             estimate_link,
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
-            copy_permits: [Semaphore::new(1), Semaphore::new(1)],
+            copy_limiters: [CopyLimiter::new(), CopyLimiter::new()],
             followers: Mutex::default(),
             drain_end_times: Mutex::default(),
             successors: Mutex::default(),

@@ -532,3 +532,24 @@ async fn a_member_reads_and_copies_its_heads_from_members_with_other_shares() {
     wait_until(|| disks[2].list_missing_sections(&derive_key(0), 0..24) == expected_missing).await;
     assert_eq!(disks[2].list_files().len(), 2);
 }
+
+/// Each of 40 slow streams has one segment for each token of its last page.
+#[tokio::test]
+async fn backup_copies_every_segment_of_many_streams_and_deletes_them_with_the_source() {
+    let (disks, transports) = ([(); 2].map(|()| Disk::create_empty()), create_loopback_cluster(2).await);
+    let _source = disks[0].start_service(&transports[0]);
+    // At a quarter of this rate, the segments take several rounds of copies.
+    let backup = disks[1].start_service_at_rate(&transports[1], 80_000_000);
+    backup.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    let derive_segments = |stream| (1..64).map(move |length| derive_key(stream).derive_segment(&vec![0; length]));
+    let keys = Vec::from_iter((0..40).flat_map(derive_segments));
+    keys.iter().for_each(|key| disks[0].write_page(key, 0..4, 0));
+    wait_until(|| disks[1].store.get_status().stored_bytes == keys.len() as u64 * FILE_BYTES).await;
+    let reader = PageReader::new(backup.clone(), 0..4, SECTION_BYTES);
+    for stream_keys in keys.chunks(63) {
+        let locations = reader.locate_segments(stream_keys).await;
+        assert_eq!(reader.read_segment(&locations, stream_keys[0], usize::MAX).await, Some(build_plaintext(0..4)));
+    }
+    disks[0].store.delete_segments(&keys, 0..4);
+    wait_until(|| disks[1].store.get_status().stored_bytes == 0).await;
+}

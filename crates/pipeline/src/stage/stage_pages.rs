@@ -49,6 +49,8 @@ const MIN_WRITE_BUFFER_BYTES: usize = 2 << 20;
 /// Pages that a stage may buffer however small it is.
 const MIN_BUFFERED_PAGE_COUNT: usize = 2;
 const MAX_BATCH_COUNT: usize = 8;
+/// Of one page at a time. A slow stream has one segment for each token.
+const MAX_SEGMENT_READ_COUNT: usize = 4;
 /// Above the pages and segments of one batch of rows.
 const MAX_WRITE_BUFFER_COUNT: usize = 24;
 
@@ -383,10 +385,12 @@ impl PageMemory {
         let (mut page, mut row_count) = (vec![0; self.get_page_bytes()], 0);
         let (row_bytes, deadline) =
             (self.row_layout.get_row_bytes(page.len()), Instant::now() + RESUMPTION_GRACE_PERIOD);
-        for (&key, end) in keys.iter().zip(1..PAGE_TOKENS as usize) {
-            let Ok(packed) = timeout_at(deadline, reader.read_segment(locations, key, end * row_bytes)).await else {
-                break;
-            };
+        let read_segment = |(key, end): (PageKey, usize)| {
+            reader.read_segment(locations, key, end * row_bytes).map(move |packed| (packed, end))
+        };
+        let reads = keys.iter().copied().zip(1..PAGE_TOKENS as usize).map(read_segment);
+        let mut segments = stream::iter(Vec::from_iter(reads)).buffered(MAX_SEGMENT_READ_COUNT);
+        while let Ok(Some((packed, end))) = timeout_at(deadline, segments.next()).await {
             let Some(packed) = packed else { continue };
             let start = end - packed.len() / row_bytes;
             if start <= row_count {
