@@ -5,7 +5,13 @@ use layerpool_testbed::{
     faults::{Disk, copy_directory},
     skip_unless, skip_unless_root,
 };
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+
+fn skip_unless_btrfs(test_name: &str) -> Result<bool> {
+    Ok(skip_unless_root(test_name)
+        || skip_unless(fs::read_to_string("/proc/filesystems")?.contains("btrfs"), test_name, "a kernel with Btrfs")
+        || skip_unless(Command::new("mkfs.btrfs").arg("--version").output().is_ok(), test_name, "mkfs.btrfs"))
+}
 
 /// Returns the index of the only voter, and that of the other node.
 pub async fn find_pair_roles(cluster: &Cluster) -> Result<[usize; 2]> {
@@ -235,9 +241,7 @@ async fn uncommitted_revocation_outlasts_a_restart_on_a_full_disk() -> Result<()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
-    let test_name = "commands_on_a_full_btrfs_disk_survive_a_restart";
-    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
-    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+    if skip_unless_btrfs("commands_on_a_full_btrfs_disk_survive_a_restart")? {
         return Ok(());
     }
     let cluster = prepare_cluster(1, Isolation::Loopback)?;
@@ -260,9 +264,7 @@ async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn settings_keep_their_reserved_blocks_on_btrfs() -> Result<()> {
-    let test_name = "settings_keep_their_reserved_blocks_on_btrfs";
-    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
-    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+    if skip_unless_btrfs("settings_keep_their_reserved_blocks_on_btrfs")? {
         return Ok(());
     }
     let cluster = prepare_cluster(1, Isolation::Loopback)?;
@@ -277,9 +279,7 @@ async fn settings_keep_their_reserved_blocks_on_btrfs() -> Result<()> {
 
 #[test]
 fn restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk() -> Result<()> {
-    let test_name = "restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk";
-    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
-    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
+    if skip_unless_btrfs("restored_file_can_be_written_repeatedly_on_a_full_btrfs_disk")? {
         return Ok(());
     }
     let cluster = prepare_cluster(1, Isolation::Loopback)?;
