@@ -98,6 +98,9 @@ pub struct MemberStatus {
     /// The part of `compute_speed` that the machine reached, if it has recently been far slower than planned.
     #[serde(default)]
     pub observed_speed_percent: Option<u8>,
+    /// The mean time of its latest exchanges in a group, scaled to a group of two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exchange_microseconds: Option<u32>,
     /// The recent requests of the chains that begin on this node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub traffic: Option<layerpool_types::TrafficTotals>,

@@ -94,6 +94,7 @@ pub trait ExecutorContext: Send + Sync {
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
     fn report_violation(&self, fence: Fence, reason: String);
     fn record_busy_time(&self, duration: Duration);
+    fn record_lone_exchange(&self, _duration: Duration) {}
     fn record_speculative_times(&self, _times: SpeculativeTimes) {}
 }
 

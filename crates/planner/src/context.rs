@@ -325,12 +325,18 @@ pub fn list_ring_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
     stages.iter().zip(stages.iter().cycle().skip(1)).map(|(from, to)| (from.node, to.node))
 }
 
+/// The hops that are measured before and while a chain serves. They stand in for the other ones between the members of
+/// a group, whose number grows with the square of its size.
+pub(crate) fn list_measured_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
+    list_ring_hops(stages).filter(|(from, to)| from != to)
+}
+
 /// The hops between different nodes: those of the ring, and then the other ones between the members of each group.
 pub fn list_hops(stages: &[Stage]) -> impl Iterator<Item = Hop> {
     let member_hops = list_groups(stages)
         .flat_map(|members| members.iter().flat_map(move |from| members.iter().map(move |to| (from.node, to.node))));
     let member_hops = member_hops.filter(|hop| hop.0 != hop.1 && list_ring_hops(stages).all(|other| other != *hop));
-    list_ring_hops(stages).filter(|(from, to)| from != to).chain(member_hops)
+    list_measured_hops(stages).chain(member_hops)
 }
 
 /// Slot counts to try when `max_slot_count` may not fit, in descending order: every small one, and 15% steps above.

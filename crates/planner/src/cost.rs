@@ -11,8 +11,8 @@ use crate::{
     pass_time::{Batch, combine_members},
 };
 use layerpool_types::{
-    ChainLoad, ChunkCost, ComputeSpeed, EXCHANGE_SECONDS_PER_VALUE, LinkEstimate, ModelProfile, NodeId,
-    PACKED_SUM_FRACTION, ShardProfile, Share, Stage, TYPICAL_PROMPT_TIME_SHARE, list_groups,
+    ChainLoad, ChunkCost, ComputeSpeed, EXCHANGE_SECONDS_PER_VALUE, LinkEstimate, ModelProfile, NodeId, ShardProfile,
+    Share, Stage, TYPICAL_PROMPT_TIME_SHARE, list_groups,
 };
 use std::{
     borrow::Cow,
@@ -32,6 +32,10 @@ const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 pub(crate) const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
 const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
+/// The part of an exchange's transfer in which no other decode row advances.
+const EXCLUSIVE_TRANSFER_FRACTION: f64 = 0.5;
+/// A group's chunks take the root of the summed squares of their computing and this part of their transfers.
+const EXPOSED_TRANSFER_FRACTION: f64 = 0.6;
 /// The size of the frame that returns a token to the first stage.
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
@@ -42,6 +46,8 @@ const DRAFT_STAGE_DISTANCE: f64 = 1.0;
 const DRAFT_ROW_OVERHEAD: f64 = 0.25;
 /// The share of a stage's time with prompts in which speculative works gain nothing.
 const PROMPT_BLOCKING_FRACTION: f64 = 0.4;
+/// The same for the time in which it computes anything.
+const BUSY_BLOCKING_FRACTION: f64 = 0.5;
 /// How suddenly drafts lose their gain as a stage runs out of idle time.
 const SATURATION_EXPONENT: i32 = 5;
 /// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
@@ -70,10 +76,9 @@ pub(crate) struct Load {
     pub own_prompt_seconds: f64,
     /// The part of `prompt_seconds` for chunks that other stages can work beside.
     pub parallel_seconds: f64,
-    /// In a group, the time that a decode row waits for its exchanges.
-    pub exchange_seconds: f64,
-    /// In a group, the time of a member's link for the sums of a token's share of the prompts.
-    pub prompt_link_seconds: f64,
+    /// In a group, the time of a member's link for a decode row's sums, and the rest of the row's exchanges.
+    pub exchange_transfer_seconds: f64,
+    pub exchange_wait_seconds: f64,
     /// The node's share of the layers.
     pub layer_fraction: f64,
     /// Equal for all layers, and so not summed: the rows that join a decode batch at a fully loaded node.
@@ -98,7 +103,9 @@ impl Load {
         let prompt_busy_fraction = arrival_rate * self.prompt_seconds * prompt_stretch;
         let decode_stretch = 1.0 + prompt_share * prompt_busy_fraction.min(1.0);
         // All rows meet on a node that has all layers.
-        let exclusive_seconds = self.row_seconds + (1.0 - self.layer_fraction) * self.unshared_seconds;
+        let exclusive_seconds = self.row_seconds
+            + (1.0 - self.layer_fraction) * self.unshared_seconds
+            + EXCLUSIVE_TRANSFER_FRACTION * self.exchange_transfer_seconds;
         let row_busy_fraction = arrival_rate * exclusive_seconds * decode_stretch;
         // Chunks leave a stage evenly spaced, so the stages of a chain have one queue between them and not one each.
         // A stage's share of it must still keep all sessions together within the stage's capacity.
@@ -107,14 +114,10 @@ impl Load {
             self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction + own_busy_fraction) - 1.0);
         let serial_seconds = self.prompt_seconds - self.parallel_seconds;
         // Decode rows take nearly equal times, which halves their wait.
-        self.compute_draft_factor(arrival_rate, prompt_busy_fraction)
-            * decode_seconds
-            * decode_stretch
-            * (1.0 + compute_queue_factor(row_busy_fraction))
-            / 2.0
+        let queue_factor = (1.0 + compute_queue_factor(row_busy_fraction)) / 2.0;
+        let served_seconds = (decode_seconds + self.exchange_transfer_seconds) * decode_stretch * queue_factor;
+        self.compute_draft_factor(arrival_rate, prompt_busy_fraction) * (served_seconds + self.exchange_wait_seconds)
             + prompt_stretch * (serial_seconds + self.layer_fraction * (self.parallel_seconds + queue_seconds))
-            + self.exchange_seconds
-            + self.prompt_link_seconds
     }
 
     /// The share of a decode row's time at this node that a token has to wait. An accepted draft follows its predecessor
@@ -124,11 +127,14 @@ impl Load {
         if self.draft_acceptance == 0.0 {
             return 1.0;
         }
-        let row_cost = DRAFT_ROW_OVERHEAD + self.row_seconds / (self.batch_seconds + self.row_seconds);
+        let row_seconds = self.row_seconds + self.exchange_transfer_seconds;
+        let row_cost =
+            DRAFT_ROW_OVERHEAD + row_seconds / (self.batch_seconds + row_seconds + self.exchange_wait_seconds);
         let busy_fraction = arrival_rate * (self.unshared_seconds + self.row_seconds + self.prompt_seconds);
         let draft_cost = row_cost.min(DRAFT_STAGE_DISTANCE * self.layer_fraction)
             + PROMPT_BLOCKING_FRACTION * prompt_busy_fraction
-            + busy_fraction.powi(SATURATION_EXPONENT);
+            + busy_fraction.powi(SATURATION_EXPONENT)
+            + BUSY_BLOCKING_FRACTION * busy_fraction;
         1.0 - self.draft_acceptance * (1.0 - draft_cost).max(0.0)
     }
 
@@ -146,8 +152,8 @@ impl Load {
             prompt_seconds: operation(self.prompt_seconds, other.prompt_seconds),
             own_prompt_seconds: operation(self.own_prompt_seconds, other.own_prompt_seconds),
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
-            exchange_seconds: operation(self.exchange_seconds, other.exchange_seconds),
-            prompt_link_seconds: operation(self.prompt_link_seconds, other.prompt_link_seconds),
+            exchange_transfer_seconds: operation(self.exchange_transfer_seconds, other.exchange_transfer_seconds),
+            exchange_wait_seconds: operation(self.exchange_wait_seconds, other.exchange_wait_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
             joining_row_count: self.joining_row_count.max(other.joining_row_count),
             draft_acceptance: self.draft_acceptance.max(other.draft_acceptance),
@@ -207,6 +213,11 @@ impl HopCost {
             transfer_seconds: frame_bytes * 8.0 / (link.bits_per_second.max(1) as f64 * rate_fraction),
             parallel_seconds: 0.0,
         }
+    }
+
+    /// The part of `delay_seconds` from `from_link` that is not spent in the two machines.
+    pub fn get_link_delay_seconds(self) -> f64 {
+        self.delay_seconds - HOP_OVERHEAD_SECONDS
     }
 
     /// Decode rows overtake prompt chunks, and those share one pipeline and one queue with the stages.
@@ -302,18 +313,29 @@ impl<'a> CostModel<'a> {
         let get_head = || Cow::Owned(combine_members(members, |share| self.profile.select_head_share(share)));
         let layer_overhead_nanoseconds =
             members.iter().map(|(speed, _)| speed.layer_overhead_nanoseconds).max().unwrap_or(0);
-        let mut load =
-            self.sum_shard_loads(&ComputeSpeed { layer_overhead_nanoseconds, ..members[0].0 }, layer, &shard, get_head);
+        let speed = ComputeSpeed { layer_overhead_nanoseconds, ..members[0].0 };
+        let load = self.sum_shard_loads(&speed, layer, &shard, get_head);
+        let (block_count, straggler_factor) = (2.0, links.compute_straggler_factor());
         let value_count = (self.profile.activation_bytes_per_token / size_of::<f32>() as u64) as f64;
-        let sum_seconds = 2.0 * value_count * EXCHANGE_SECONDS_PER_VALUE;
-        load.row_seconds += sum_seconds;
-        load.prompt_seconds += self.traffic.prompt_ratio * sum_seconds;
-        // A decode row goes to every peer. A prompt row's parts go to their reducers, and come back.
-        let (peer_count, row_seconds) = ((members.len() - 1) as f64, PACKED_SUM_FRACTION * links.row_seconds);
-        load.exchange_seconds = 2.0 * (links.delay_seconds + peer_count * row_seconds);
-        load.prompt_link_seconds =
-            2.0 * self.traffic.prompt_ratio * 2.0 * peer_count / (peer_count + 1.0) * row_seconds;
-        load
+        let sum_seconds = block_count * value_count * EXCHANGE_SECONDS_PER_VALUE;
+        let prompt_transfer_seconds = block_count * self.traffic.prompt_ratio * links.compute_prompt_transfer_seconds();
+        let prompt_seconds = straggler_factor
+            * (load.prompt_seconds + self.traffic.prompt_ratio * sum_seconds)
+                .hypot(EXPOSED_TRANSFER_FRACTION * prompt_transfer_seconds);
+        let block_seconds = (load.batch_seconds + load.row_seconds) / block_count;
+        Load {
+            batch_seconds: straggler_factor * load.batch_seconds,
+            unshared_seconds: straggler_factor * load.unshared_seconds,
+            row_seconds: straggler_factor * (load.row_seconds + sum_seconds),
+            exchange_transfer_seconds: block_count * links.compute_decode_transfer_seconds(),
+            exchange_wait_seconds: block_count * links.compute_wait_seconds(block_seconds),
+            ..self.set_prompt_seconds(load, prompt_seconds)
+        }
+    }
+
+    fn set_prompt_seconds(&self, load: Load, prompt_seconds: f64) -> Load {
+        let own_prompt_seconds = prompt_seconds / f64::from(self.session_count.max(2) - 1);
+        Load { prompt_seconds, own_prompt_seconds, parallel_seconds: self.parallel_fraction * prompt_seconds, ..load }
     }
 
     /// The hops on which works reach the further members of a group. A decode work goes to all of them at once.
@@ -389,7 +411,7 @@ impl<'a> CostModel<'a> {
             let get_speed = |stage: &Stage| Some((pool.nodes.get(&stage.node)?.speed?, stage.share));
             let speeds: Vec<_> = members.iter().map(get_speed).collect::<Option<_>>()?;
             let ids = Vec::from_iter(members.iter().map(|member| member.node));
-            let group_links = GroupLinks::estimate(self.profile, links, &ids)?;
+            let group_links = GroupLinks::estimate_group(self.profile, links, &ids)?;
             let compute_load = |layer: u32| match speeds[..] {
                 [(speed, _)] => self.compute_layer_load(&speed, layer as usize),
                 _ => self.compute_group_load(&speeds, group_links, layer as usize),
@@ -426,19 +448,15 @@ impl<'a> CostModel<'a> {
             prompt_seconds -= (prompt_seconds - read_seconds) * spare_seconds / (spare_seconds + prompt_seconds);
         }
         let batch_seconds = (single_seconds - row_seconds).max(0.0);
-        Load {
+        let load = Load {
             batch_seconds,
             // The rows of a dense model wait for each other, and those of a mixture of experts travel alone.
             unshared_seconds: if self.profile.expert_count > 0 { batch_seconds / self.decode.row_count } else { 0.0 },
             row_seconds: row_seconds + attention_seconds,
-            prompt_seconds,
-            own_prompt_seconds: prompt_seconds / f64::from(self.session_count.max(2) - 1),
-            parallel_seconds: self.parallel_fraction * prompt_seconds,
-            exchange_seconds: 0.0,
-            prompt_link_seconds: 0.0,
-            layer_fraction: 0.0,
             joining_row_count: self.decode.row_count - 1.0,
             draft_acceptance: self.traffic.draft_acceptance,
-        }
+            ..Load::default()
+        };
+        self.set_prompt_seconds(load, prompt_seconds)
     }
 }

@@ -66,6 +66,7 @@ impl Pool {
                 other_model_disk_bytes: 0,
                 disk_read_bytes_per_second: machine.disk_read_bytes_per_second,
                 speed: Some(machine.speed),
+                exchange_microseconds: None,
                 uplink: Some(uplink),
                 downlink: Some(downlink),
                 shards: ShardSet::new(),

@@ -108,6 +108,7 @@ fn generate_case(seed: u64, max_node_count: usize, layer_counts: &[usize]) -> Ca
                 hardware_class: None,
                 error_percent: 0,
             }),
+            exchange_microseconds: None,
             uplink: Some(LinkEstimate { bits_per_second: downlink.bits_per_second / divisor, ..downlink }),
             downlink: Some(downlink),
             shards: ShardSet::new(),

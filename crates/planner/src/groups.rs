@@ -100,7 +100,7 @@ impl<'a, 'b> Groups<'a, 'b> {
                 hop_penalty += hops[0].zip(hops[1]).filter(|_| is_possible).map(|(a, b)| a.1 + b.1)?;
             }
         }
-        let links = GroupLinks::estimate(&context.workload.profile, &context.links, &ids)?;
+        let links = GroupLinks::estimate_group(&context.workload.profile, &context.links, &ids)?;
         let get_seconds = |load: Load| load.get_residence_seconds(0.0);
         let layer_times = Vec::from_iter(
             hosts.iter().map(|host| get_seconds(cost_model.compute_layer_load(&host.speed, middle_layer))),
@@ -248,7 +248,7 @@ impl<'a, 'b> Groups<'a, 'b> {
 impl Host<'_> {
     /// Wi-Fi stalls for longer than any block takes. A host that may only keep its layers cannot take a share.
     pub(crate) fn can_join_group(&self) -> bool {
-        self.node.get_uplink().is_wired() && self.node.get_downlink().is_wired() && self.allowed_layers.is_none()
+        self.node.is_wired() && self.allowed_layers.is_none()
     }
 }
 

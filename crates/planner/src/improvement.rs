@@ -5,9 +5,8 @@
 
 use crate::{
     ChainLayout, Change, ChangeKind, Decision, Hop, Inputs, PolicyState, Pool,
-    context::{Context, count_slots, list_nodes},
+    context::{Context, count_slots, list_measured_hops, list_nodes},
     demand::rank_chains,
-    list_hops,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
     policy::{Health, Proposal},
     repair::build_shifting_hosts,
@@ -120,7 +119,7 @@ impl ImprovementSearch {
         let is_small = inputs.chains.len() <= MAX_WATCHED_CHAIN_COUNT;
         let watched = list_layouts(inputs, &Vec::from_iter(is_small.then(|| self.search_count % inputs.chains.len())));
         let mut stale_hops = list_stale_hops(inputs.pool, &watched, now_ms, CURRENT_HOP_AGE_MS);
-        let current_hops = inputs.chains.iter().flat_map(|current| list_hops(&current.chain.stages));
+        let current_hops = inputs.chains.iter().flat_map(|current| list_measured_hops(&current.chain.stages));
         let contradicted = current_hops.filter(|&hop| inputs.pool.is_hop_contradicted(hop));
         stale_hops.extend(contradicted.filter(|&hop| is_stale(inputs.pool, hop, now_ms, CONTRADICTED_HOP_AGE_MS)));
         let mut changes = Vec::new();
@@ -315,7 +314,7 @@ fn list_measured_nodes(context: &Context) -> BTreeSet<NodeId> {
 }
 
 fn list_stale_hops(pool: &Pool, layouts: &[ChainLayout], now_ms: u64, max_age_ms: u64) -> Vec<Hop> {
-    let hops = layouts.iter().flat_map(|layout| list_hops(&layout.stages));
+    let hops = layouts.iter().flat_map(|layout| list_measured_hops(&layout.stages));
     hops.filter(|&hop| is_stale(pool, hop, now_ms, max_age_ms)).collect()
 }
 

@@ -65,6 +65,8 @@ pub struct PoolNode {
     pub disk_read_bytes_per_second: Option<u64>,
     /// A node without a measured speed gets no layers.
     pub speed: Option<ComputeSpeed>,
+    /// `NodeFacts::exchange_microseconds`.
+    pub exchange_microseconds: Option<u32>,
     /// The access link away from the node. `None` selects a pessimistic prior.
     pub uplink: Option<LinkEstimate>,
     /// The access link towards the node. `None` selects a pessimistic prior.
@@ -100,6 +102,7 @@ impl PoolNode {
             other_model_disk_bytes: 0,
             disk_read_bytes_per_second: facts.disk_read_bytes_per_second,
             speed: facts.compute_available_speed(),
+            exchange_microseconds: facts.exchange_microseconds,
             uplink,
             downlink,
             shards: holdings.flat_map(|(_, keys)| keys).copied().collect(),

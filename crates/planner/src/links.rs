@@ -4,7 +4,7 @@ use crate::{Hop, Pool, PoolNode, cost::WIRELESS_RATE_FRACTION};
 use layerpool_types::{LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 /// Assumed for an access link until it is measured: poor Wi-Fi.
@@ -32,6 +32,10 @@ impl PoolNode {
 
     pub fn get_downlink(&self) -> LinkEstimate {
         self.downlink.unwrap_or(PRIOR)
+    }
+
+    pub(crate) fn is_wired(&self) -> bool {
+        self.get_uplink().is_wired() && self.get_downlink().is_wired()
     }
 
     /// The bits per second at which the node fetches shards. A probe has the channel to itself, whereas the stations of
@@ -100,6 +104,11 @@ impl Pool {
     pub fn estimate_hop(&self, hop: Hop) -> Option<LinkEstimate> {
         Links::new(self, 0).estimate_hop(hop)
     }
+
+    /// What a measurement of the hop would probably give, in a pool whose access links were measured against peers.
+    pub fn predict_measurement(&self, hop: Hop) -> Option<LinkEstimate> {
+        Links::new(self, 0).estimate_member_hop(hop, u32::MAX)
+    }
 }
 
 #[derive(Clone)]
@@ -110,12 +119,30 @@ pub(crate) struct Links<'a> {
     bottlenecks: Vec<LinkEstimate>,
     /// For each node, the ascending indexes of the bottlenecks on whose sending side it is, and on whose receiving side.
     sides: Arc<BTreeMap<NodeId, [Vec<usize>; 2]>>,
+    typical_values: Arc<OnceLock<TypicalValues>>,
+    /// While a member is known to be slow, the others' exchanges show that and not their links.
+    pub ignores_observed_exchanges: bool,
+}
+
+/// Medians that stand in for what was not measured between the members of a group.
+struct TypicalValues {
+    /// The round trip and its spread over each node's measured hops to wired nodes, and over all of those.
+    node_latencies: BTreeMap<NodeId, [u32; 2]>,
+    pool_latency: Option<[u32; 2]>,
+    exchange_microseconds: u32,
 }
 
 impl<'a> Links<'a> {
     /// Ignores measurements taken before `oldest_ms`.
     pub fn new(pool: &'a Pool, oldest_ms: u64) -> Self {
-        Self { pool, oldest_ms, bottlenecks: Vec::new(), sides: Arc::default() }
+        Self {
+            pool,
+            oldest_ms,
+            bottlenecks: Vec::new(),
+            sides: Arc::default(),
+            typical_values: Arc::default(),
+            ignores_observed_exchanges: false,
+        }
     }
 
     /// Extends each slow measurement to all pairs across the same bottleneck, such as a thin uplink between two
@@ -162,6 +189,55 @@ impl<'a> Links<'a> {
         })
     }
 
+    /// `estimate_hop` for two members of a group, to whom latency matters most. Unless the hop is measured, it has the
+    /// latency of its ends' other hops. If the pool has none, it has that of their access links, up to `max_prior_microseconds`.
+    pub fn estimate_member_hop(&self, hop: Hop, max_prior_microseconds: u32) -> Option<LinkEstimate> {
+        let link = self.estimate_hop(hop)?;
+        if self.get_measurement(hop).is_some() || !self.has_wired_ends(hop) || self.find_bottleneck(hop).is_some() {
+            return Some(link);
+        }
+        let typical = self.get_typical_values();
+        let [from, to] = [hop.0, hop.1].map(|id| {
+            let prior = [self.pool.nodes[&id].get_uplink().round_trip_microseconds.min(max_prior_microseconds), 0];
+            typical.node_latencies.get(&id).copied().or(typical.pool_latency).unwrap_or(prior)
+        });
+        Some(LinkEstimate {
+            round_trip_microseconds: from[0].max(to[0]),
+            spread_microseconds: from[1].midpoint(to[1]),
+            ..link
+        })
+    }
+
+    /// For a node that has been in no group, the median of the others.
+    pub fn get_observed_exchange_seconds(&self, id: NodeId) -> f64 {
+        let own = self.pool.nodes.get(&id).and_then(|node| node.exchange_microseconds);
+        let microseconds = own.unwrap_or(self.get_typical_values().exchange_microseconds);
+        if self.ignores_observed_exchanges { 0.0 } else { 1e-6 * f64::from(microseconds) }
+    }
+
+    fn has_wired_ends(&self, (from, to): Hop) -> bool {
+        [from, to].iter().all(|id| self.pool.nodes.get(id).is_some_and(PoolNode::is_wired))
+    }
+
+    fn get_typical_values(&self) -> &TypicalValues {
+        self.typical_values.get_or_init(|| {
+            let mut samples = BTreeMap::<NodeId, Vec<LinkEstimate>>::new();
+            for (&hop, measurement) in self.pool.hops.iter().filter(|(hop, _)| self.has_wired_ends(**hop)) {
+                [hop.0, hop.1].into_iter().for_each(|id| samples.entry(id).or_default().extend(measurement.link));
+            }
+            let find_latency = |links: &[LinkEstimate]| {
+                let round_trip = find_median(links.iter().map(|link| link.round_trip_microseconds))?;
+                Some([round_trip, find_median(links.iter().map(|link| link.spread_microseconds))?])
+            };
+            let exchanges = self.pool.nodes.values().filter_map(|node| node.exchange_microseconds);
+            TypicalValues {
+                node_latencies: samples.iter().filter_map(|(&id, links)| Some((id, find_latency(links)?))).collect(),
+                pool_latency: find_latency(&Vec::from_iter(samples.into_values().flatten())),
+                exchange_microseconds: find_median(exchanges).unwrap_or(0),
+            }
+        })
+    }
+
     fn find_bottleneck(&self, (from, to): Hop) -> Option<LinkEstimate> {
         let ([sending, _], [_, receiving]) = (self.sides.get(&from)?, self.sides.get(&to)?);
         sending.iter().rfind(|index| receiving.binary_search(index).is_ok()).map(|&index| self.bottlenecks[index])
@@ -176,6 +252,13 @@ impl<'a> Links<'a> {
         let (uplink, downlink) = (self.pool.nodes.get(&from)?.get_uplink(), self.pool.nodes.get(&to)?.get_downlink());
         Some(uplink.join_in_series(downlink))
     }
+}
+
+/// Of an even count, the lower one.
+fn find_median(values: impl Iterator<Item = u32>) -> Option<u32> {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
 }
 
 fn collect_side(neighbors: &BTreeMap<NodeId, Vec<(NodeId, u64)>>, end: NodeId, min_rate: u64) -> BTreeSet<NodeId> {

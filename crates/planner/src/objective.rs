@@ -19,7 +19,7 @@ const TAKEOVER_SECONDS: f64 = 8.0;
 /// Reading and verifying shards on a SATA disk.
 const LOAD_BYTES_PER_SECOND: f64 = 500e6;
 /// The prior for the share of the busy time in which one session runs alone. Otherwise all slots are in use.
-const LONE_TIME_FRACTION: f64 = 1.0 / 3.0;
+pub(crate) const LONE_TIME_FRACTION: f64 = 1.0 / 3.0;
 /// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
 /// chain has time for them, and the prefix cache is smaller.
 const MISSING_SLOT_FACTOR: f64 = 0.85;

@@ -4,7 +4,7 @@
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, MemoryCheck, PlacementError, PolicyState,
     PoolNode, Workload, check_chain, compute_wait_seconds,
-    context::{Context, Host, count_slots, list_nodes},
+    context::{Context, Host, count_slots, list_measured_hops, list_nodes},
     demand::{DemandSearch, propose_release},
     forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
@@ -182,7 +182,7 @@ impl Planner {
         let cache = self.cache.insert(cache);
         if cache
             .list_layouts()
-            .flat_map(|layout| list_hops(&layout.stages))
+            .flat_map(|layout| list_measured_hops(&layout.stages))
             .any(|hop| !inputs.pool.hops.contains_key(&hop))
         {
             cache.renewed_ms = now_ms;
@@ -237,7 +237,7 @@ impl Cache {
 impl Proposal {
     pub fn into_change(self, context: &Context) -> Change {
         let Self { kind, replaced, added, reason } = self;
-        let hops = added.iter().flat_map(|layout| list_hops(&layout.stages));
+        let hops = added.iter().flat_map(|layout| list_measured_hops(&layout.stages));
         let mut unmeasured_hops: Vec<Hop> = hops.filter(|hop| !context.pool.hops.contains_key(hop)).collect();
         let transfer_seconds = context.estimate_transfer_seconds(&added);
         if kind == ChangeKind::Formation {

@@ -4,6 +4,7 @@ use crate::{
     ChainLayout,
     capacity::Capacity,
     context::{Context, Host, list_nodes},
+    objective::LONE_TIME_FRACTION,
     search::{SearchOptions, search_chain, search_chain_with_groups, shortlist_hosts},
 };
 use layerpool_types::NodeId;
@@ -15,8 +16,10 @@ pub(crate) const MIN_REPLICA_SLOT_COUNT: u32 = 4;
 pub(crate) const SPARE_PERCENT: usize = 15;
 /// More chains must be this much faster than fewer.
 const MIN_REPLICA_GAIN: f64 = 1.05;
-/// A chain with groups must be this much faster than one without, since its prediction has larger errors.
-const MIN_GROUP_GAIN: f64 = 1.15;
+/// A chain with groups must be this much faster than one without, since its prediction has larger errors: with all
+/// slots in use, and in the weighted geometric mean of that and a lone session.
+const MIN_LOADED_GROUP_GAIN: f64 = 1.08;
+const MIN_GROUP_GAIN: f64 = 1.25;
 /// Spares that are offered to each chain of a plan with several.
 const OFFERED_SPARE_COUNT: usize = 6;
 /// A shorter transfer does not affect the choice of nodes.
@@ -88,8 +91,12 @@ pub(crate) fn search_single_chain<'a>(
     let plain = search_chain(&capacity, &hosts, options)?;
     let grouped = context.pool.allows_groups.then(|| search_chain_with_groups(&capacity, &hosts, options, &plain));
     let is_worthwhile = |grouped: &ChainLayout| {
-        let [grouped, plain] = [grouped, &plain].map(std::slice::from_ref);
-        context.sum_throughput(grouped) >= MIN_GROUP_GAIN * context.sum_throughput(plain)
+        let [full_gain, lone_gain] = [slot_count, 1].map(|session_count| {
+            context.predict_throughput(session_count, &grouped.stages)
+                / context.predict_throughput(session_count, &plain.stages)
+        });
+        full_gain >= MIN_LOADED_GROUP_GAIN
+            && full_gain * (lone_gain / full_gain).powf(LONE_TIME_FRACTION) >= MIN_GROUP_GAIN
     };
     Some(grouped.flatten().filter(is_worthwhile).unwrap_or(plain))
 }

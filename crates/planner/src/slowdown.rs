@@ -2,8 +2,8 @@
 
 use crate::{
     ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Workload, compute_node_bytes,
-    context::{Context, count_slots, list_nodes},
-    get_usable_bytes, list_hops,
+    context::{Context, count_slots, list_measured_hops, list_nodes},
+    get_usable_bytes,
     objective::Horizon,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
     policy::Proposal,
@@ -42,6 +42,7 @@ impl SlowdownSearch {
         slow_nodes: BTreeSet<NodeId>,
     ) -> Decision {
         let mut context = Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
+        context.links.ignores_observed_exchanges = true;
         let stale_hops = list_stale_hops(inputs, &slow_nodes, now_ms);
         let chain_ids = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
         let key = (chain_ids, slow_nodes, stale_hops, Some(inputs.workload.clone()));
@@ -58,7 +59,9 @@ impl SlowdownSearch {
             let (mut change, current) = (proposal.clone().into_change(&context), &inputs.chains[proposal.replaced[0]]);
             // Running streams cannot move to another chain, so it must not win for lack of the standbys' measurements.
             if current.standbys.iter().all(|standby| change.added != [standby.into()]) {
-                let hops = BTreeSet::from_iter(current.standbys.iter().flat_map(|standby| list_hops(&standby.stages)));
+                let hops = BTreeSet::from_iter(
+                    current.standbys.iter().flat_map(|standby| list_measured_hops(&standby.stages)),
+                );
                 change.unmeasured_hops.extend(hops.intersection(&self.key.2));
             }
             change
@@ -75,7 +78,7 @@ impl SlowdownSearch {
 fn list_stale_hops(inputs: Inputs, slow_nodes: &BTreeSet<NodeId>, now_ms: u64) -> BTreeSet<Hop> {
     let is_slow = |chain: &Chain| chain.stages.iter().any(|stage| slow_nodes.contains(&stage.node));
     let standbys = inputs.chains.iter().filter(|current| is_slow(&current.chain)).flat_map(|current| &current.standbys);
-    let hops = standbys.filter(|standby| !is_slow(standby)).flat_map(|standby| list_hops(&standby.stages));
+    let hops = standbys.filter(|standby| !is_slow(standby)).flat_map(|standby| list_measured_hops(&standby.stages));
     hops.filter(|hop| inputs.pool.hops.get(hop).is_none_or(|known| now_ms >= known.measured_at_ms + MAX_HOP_AGE_MS))
         .collect()
 }

@@ -16,7 +16,7 @@ pub const PACKED_SUM_FRACTION: f64 = 12.5 / 32.0;
 pub const EXCHANGE_SECONDS_PER_VALUE: f64 = 2e-9;
 
 /// Encryption, system calls and the handover between threads on both ends of an exchange's message.
-pub const EXCHANGE_OVERHEAD_SECONDS: f64 = 200e-6;
+pub const EXCHANGE_OVERHEAD_SECONDS: f64 = 300e-6;
 
 const MIN_CHUNK_ROWS: u32 = 4;
 
@@ -28,6 +28,11 @@ const STAGE_IMBALANCE: f32 = 1.5;
 
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
+
+/// The mean of the longest of `count` exponentially distributed times, as a multiple of the mean of one.
+pub fn compute_expected_maximum(count: usize) -> f64 {
+    (1..=count).map(|rank| (rank as f64).recip()).sum()
+}
 
 /// The chunks that keep all of `stages` busy. A group of several members computes one while the sums of another travel.
 pub fn count_active_chunks(stages: &[Stage]) -> usize {

@@ -18,6 +18,9 @@ pub struct PipelineCounters {
     pub decode_compute_nanoseconds: u64,
     /// Waiting for the other members of a group.
     pub decode_exchange_nanoseconds: u64,
+    /// The exchanges of decode rows that had this node's stage to themselves, and their time, scaled to a group of two.
+    pub lone_exchange_count: u64,
+    pub lone_exchange_nanoseconds: u64,
     pub decode_queue_nanoseconds: u64,
     pub decode_wake_nanoseconds: u64,
     /// The rest of each round trip: encryption, system calls and links.

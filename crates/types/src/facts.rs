@@ -14,6 +14,8 @@ pub struct NodeFacts {
     pub speed: Option<ComputeSpeed>,
     /// The part of `speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
+    /// The mean time of this node's latest exchanges as a member of a group, scaled to a group of two.
+    pub exchange_microseconds: Option<u32>,
     pub availability: Availability,
     /// How often `layerpool resume` has run in this process. Each run clears the node's failure penalty.
     pub resume_count: u64,

@@ -11,6 +11,7 @@ pub mod defaults;
 mod disk_budget;
 mod doctor;
 mod draft_status;
+mod exchanges;
 mod fetch_check;
 mod key_usage;
 mod ledger;

@@ -335,6 +335,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.disk_read_bytes_per_second = member.facts.disk_read_bytes_per_second;
             status.compute_speed = member.facts.speed;
             status.cpu_share_percent = member.facts.cpu_share_percent;
+            status.exchange_microseconds = member.facts.exchange_microseconds;
             status.traffic = Some(member.facts.traffic).filter(|traffic| traffic.request_count > 0);
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;

@@ -1,6 +1,6 @@
 //! Tells the planner what traffic the chains that begin on this node have had recently.
 
-use super::context::NodeContext;
+use super::{context::NodeContext, exchanges::ExchangeHistory};
 use layerpool_control::ControlView;
 use layerpool_pipeline::StageHost;
 use layerpool_types::TrafficTotals;
@@ -45,7 +45,7 @@ impl TrafficWindow {
 }
 
 pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
-    let mut window = TrafficWindow::new(Instant::now());
+    let (mut window, mut exchanges) = (TrafficWindow::new(Instant::now()), ExchangeHistory::default());
     let get_models = |view: &ControlView| {
         let selection = view.model.as_ref()?.get_current();
         Some((selection.workload.model, selection.draft.as_ref().map(|draft| draft.model.hash)))
@@ -64,7 +64,10 @@ pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
             Err(_) => {}
         }
         let traffic = window.record_totals(Instant::now(), host.get_counters().traffic);
-        context.membership.update_facts(|facts| facts.traffic = traffic);
+        let exchange_microseconds = exchanges.record_counters(Instant::now(), &host.get_counters());
+        context
+            .membership
+            .update_facts(|facts| (facts.traffic, facts.exchange_microseconds) = (traffic, exchange_microseconds));
     }
 }
 

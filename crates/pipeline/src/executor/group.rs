@@ -155,6 +155,10 @@ impl Executor {
                 ExchangeEvent::Awaited(key) => self.queue.record_contribution(key),
                 ExchangeEvent::Finished(key, total) => {
                     self.apply_total(pool, key, total)?;
+                    if let Some(duration) = self.queue.measure_lone_exchange(input_time) {
+                        let peer_count = self.chain.list_peer_members(self.stage_index).count();
+                        self.context.record_lone_exchange(self.speed_meter.lock().scale_exchange(duration, peer_count));
+                    }
                     self.queue.finish_exchange(key, input_time);
                     slots.push(key.0 as usize);
                 }

@@ -80,6 +80,15 @@ impl JobQueue {
         self.update_holds();
     }
 
+    /// The time until `arrival_time` of an exchange that every member awaits, if its decode job is the only job. Beside
+    /// others, an exchange also lasts for the blocks that the members run meanwhile.
+    pub fn measure_lone_exchange(&self, arrival_time: Instant) -> Option<Duration> {
+        let mut jobs = self.slots.iter().flatten();
+        let job = jobs.next().filter(|job| job.work.is_decode() && job.work.next_layer < self.layers.end)?;
+        let JobState::Exchanging { start_time } = job.state else { return None };
+        jobs.next().is_none().then(|| arrival_time.saturating_duration_since(start_time))
+    }
+
     /// The jobs that wait for this member's part of a divided head, which precedes any step of `select_step`.
     pub fn list_head_jobs(&self) -> impl Iterator<Item = &Job> {
         let is_due = |job: &&Job| job.work.next_layer == self.layers.end && job.state == JobState::Ready;

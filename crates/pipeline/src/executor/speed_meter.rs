@@ -1,5 +1,6 @@
 //! Compares the time that a stage's layers take with the time that its plan assumed. Reads no clock.
 
+use layerpool_types::compute_expected_maximum;
 use std::{
     ops::Range,
     time::{Duration, Instant},
@@ -10,6 +11,9 @@ const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(20);
 /// A sample stands for as long as it took, so that long steps leave no gaps between samples. This bounds the effect of a
 /// step that spanned a freeze.
 const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(8);
+
+/// A longer exchange has spanned a fault, which says nothing about later ones.
+const MAX_EXCHANGE_DURATION: Duration = Duration::from_millis(250);
 
 /// The planned seconds of one batch in a layer, given the positions of each session's rows.
 pub type LayerEstimator = Box<dyn Fn(u32, &mut dyn Iterator<Item = Range<u32>>) -> f64 + Send>;
@@ -50,6 +54,13 @@ impl SpeedMeter {
             self.finished.planned_seconds += planned_seconds;
             self.finished.elapsed += elapsed;
         }
+    }
+
+    /// What an exchange with `peer_count` peers would have taken with one, at the planned speed. Machines that all
+    /// compute slowly also wait longer for each other, and would be as slow without groups.
+    pub fn scale_exchange(&self, duration: Duration, peer_count: usize) -> Duration {
+        let speed_fraction = self.sample.map_or(1.0, |(percent, _)| f64::from(percent.min(100)) / 100.0);
+        duration.min(MAX_EXCHANGE_DURATION).mul_f64(speed_fraction / compute_expected_maximum(peer_count))
     }
 
     pub fn discard_unfinished(&mut self) {
@@ -100,6 +111,16 @@ mod tests {
         run_batch(&mut meter, 100, 400, false);
         run_batch(&mut meter, 100, 100, true);
         assert_eq!(sample_speed(&mut meter, now), Some(50));
+    }
+
+    #[test]
+    fn exchange_is_scaled_to_one_peer_and_to_the_planned_speed() {
+        let (mut meter, now) = (SpeedMeter::new(1.0), Instant::now());
+        sample_speed(&mut meter, now);
+        assert_eq!(meter.scale_exchange(Duration::from_millis(6), 2), Duration::from_millis(4));
+        run_batch(&mut meter, 10, 200, true);
+        sample_speed(&mut meter, now);
+        assert_eq!(meter.scale_exchange(Duration::from_millis(6), 2), Duration::from_millis(2));
     }
 
     #[test]

@@ -353,6 +353,10 @@ impl ExecutorContext for ExecutorDriver {
         _ = self.commands.send(StageCommand::ReportViolation(fence, reason));
     }
 
+    fn record_lone_exchange(&self, duration: std::time::Duration) {
+        self.statistics.record_lone_exchange(duration);
+    }
+
     fn record_speculative_times(&self, times: SpeculativeTimes) {
         self.statistics.record_speculative_times(times);
     }

@@ -88,6 +88,12 @@ impl Statistics {
         counters.dropped_work_nanoseconds += dropped.as_nanos() as u64;
     }
 
+    pub fn record_lone_exchange(&self, duration: Duration) {
+        let mut counters = self.counters.lock();
+        counters.lone_exchange_count += 1;
+        counters.lone_exchange_nanoseconds += duration.as_nanos() as u64;
+    }
+
     pub fn record_decode(&self, step: DecodeStep) {
         let DecodeStep { round_trip_nanoseconds, timing, token_count, is_speculative, .. } = step;
         let stage_nanoseconds = timing.compute_nanoseconds

@@ -90,7 +90,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     let access_links = pool.clone();
     let estimate_hop = |hop @ (from, to): Hop| match &fleet {
         Some(fleet) => Some(fleet.estimate_path(get_node_index(from), get_node_index(to))),
-        None => access_links.estimate_hop(hop),
+        None => access_links.predict_measurement(hop),
     };
     let mut result = plan_formation(&workload, &mut pool, estimate_hop);
     if let (Ok(change), Some(fleet)) = (&mut result, &fleet) {
@@ -116,6 +116,7 @@ fn build_live_pool(status: &ClusterStatus, model: ContentHash) -> Pool {
             disk_budget_bytes: member.disk_budget_bytes,
             disk_read_bytes_per_second: member.disk_read_bytes_per_second,
             speed: member.compute_speed,
+            exchange_microseconds: member.exchange_microseconds,
             cpu_share_percent: member.cpu_share_percent.into_iter().chain(member.observed_speed_percent).min(),
             traffic: member.traffic.unwrap_or_default(),
             ..NodeFacts::default()
