@@ -14,7 +14,7 @@ use std::{borrow::Cow, cell::Cell, ops::Range, rc::Rc, slice::from_ref};
 
 /// Up to this many hosts, the search can try every order, and gets the steps that tight memory saves. With more, those
 /// steps would triple its time.
-const MAX_ENUMERATED_HOST_COUNT: usize = 8;
+pub(crate) const MAX_ENUMERATED_HOST_COUNT: usize = 8;
 
 /// The surcharges below are fractions of the cycle. This one breaks ties in favor of fewer stages.
 const STAGE_SURCHARGE: f64 = 0.0005;

@@ -2,6 +2,8 @@
 //!
 //! `LAYERPOOL_FLEET_COUNT=1000 cargo test --release -p layerpool-planner exhaustive -- --nocapture`
 
+mod groups;
+
 use crate::{
     context::Context,
     cost::Load,
@@ -247,12 +249,16 @@ fn the_exhaustive_program_equals_enumeration() {
 
 const DEFAULT_FLEET_COUNT: u64 = 60;
 
-#[test]
-fn the_search_is_within_two_percent_of_exhaustive_search() {
+fn list_seeds() -> Range<u64> {
     let fleet_count = std::env::var("LAYERPOOL_FLEET_COUNT").map_or(DEFAULT_FLEET_COUNT, |text| text.parse().unwrap());
     let first_seed = std::env::var("LAYERPOOL_FIRST_SEED").map_or(0, |text| text.parse().unwrap());
+    first_seed..first_seed + fleet_count
+}
+
+#[test]
+fn the_search_is_within_two_percent_of_exhaustive_search() {
     let mut results: BTreeMap<&str, Vec<(f64, u64, f64)>> = BTreeMap::new();
-    for seed in first_seed..first_seed + fleet_count {
+    for seed in list_seeds() {
         let case = generate_case(seed, 8, &[12, 32, 61, 96]);
         let optimal_speed = case.find_optimal_speed();
         let slot_count = case.workload.session_count;

@@ -55,8 +55,9 @@ fn describe_stages(node: &PoolNode, stages: &[&Stage]) -> String {
     let ranges: Vec<String> =
         stages.iter().map(|stage| format!("{}-{}", stage.first_layer, stage.get_layers().end - 1)).collect();
     let byte_count = sum_assigned_bytes(stages.iter().copied(), stages[0].node);
+    let prefix = if stages[0].share.is_whole() { String::new() } else { format!("{} of ", stages[0].share) };
     format!(
-        "holds layers {} in {} of its {}",
+        "holds {prefix}layers {} in {} of its {}",
         ranges.join(" and "),
         format_size(byte_count),
         format_size(node.budget_bytes)

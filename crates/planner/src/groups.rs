@@ -1,8 +1,10 @@
 //! The groups that the search may form: which hosts, with which shares, for which layers.
 
 use crate::{
+    Workload,
     capacity::{Capacity, compute_prefix_sums},
-    compute_exchange_bytes, compute_member_memory, compute_prediction_memory, compute_stage_overhead_bytes,
+    compute_exchange_bytes, compute_head_overhead_bytes, compute_member_memory, compute_prediction_memory,
+    compute_stage_overhead_bytes,
     context::Host,
     cost::Load,
     cuts::StageTable,
@@ -23,8 +25,12 @@ pub(crate) const MAX_MEMBER_COUNT: usize = 12;
 const MAX_UNIT_COUNT: usize = 64;
 /// Shares of finer units must be faster by this factor, so that errors of measured speeds leave equal machines equal.
 const MIN_FINER_SHARE_GAIN: f64 = 1.02;
+/// Shares also follow a single rate if it ranks the members differently from their layer times by this factor.
+const MIN_DISTINCT_WEIGHT_RATIO: f64 = 1.2;
 /// The step between the layer counts for which shares are fitted to the members' memory.
 const LAYER_COUNT_FACTOR: f64 = 1.03;
+/// The first of those counts, in layers of mean size.
+const MIN_LAYER_COUNT: f64 = 0.5;
 /// The fraction of the cycle that each further member must gain, since its failure would break the chain.
 const MEMBER_SURCHARGE: f64 = 0.005;
 /// The steps of the search's budget that one member of one table costs.
@@ -51,6 +57,8 @@ pub(crate) struct Groups<'a, 'b> {
     hosts: &'b [Host<'a>],
     options: SearchOptions,
     overhead_bytes: u64,
+    /// The result of `estimate_layer_bytes`.
+    layer_bytes: [f64; 2],
     /// For each layer, the first one with equal costs under any shares.
     equal_layers: Vec<usize>,
     share_tables: RefCell<HashMap<Share, Rc<ShareTable>>>,
@@ -68,6 +76,7 @@ impl<'a, 'b> Groups<'a, 'b> {
             hosts,
             options,
             overhead_bytes: compute_stage_overhead_bytes(profile) + compute_exchange_bytes(profile),
+            layer_bytes: estimate_layer_bytes(capacity),
             equal_layers: list_equal_layers(profile),
             share_tables: RefCell::default(),
             member_tables: RefCell::default(),
@@ -101,7 +110,8 @@ impl<'a, 'b> Groups<'a, 'b> {
             }
         }
         let links = GroupLinks::estimate_group(&context.workload.profile, &context.links, &ids)?;
-        let get_seconds = |load: Load| load.get_residence_seconds(0.0);
+        // All of the time for prompts counts, as on a busy stage.
+        let get_seconds = |load: Load| Load { layer_fraction: 1.0, ..load }.get_residence_seconds(0.0);
         let layer_times = Vec::from_iter(
             hosts.iter().map(|host| get_seconds(cost_model.compute_layer_load(&host.speed, middle_layer))),
         );
@@ -115,7 +125,22 @@ impl<'a, 'b> Groups<'a, 'b> {
         let attach_seconds = |(handicap, shares): (f64, Vec<Share>)| {
             (handicap * get_seconds(cost_model.compute_group_load(&pair_speeds(&shares), links, middle_layer)), shares)
         };
-        let mut choices = Vec::from_iter(self.list_share_choices(&hosts, &layer_times).into_iter().map(attach_seconds));
+        // Reads and arithmetic each wait for their slowest member, so the best shares may follow either rate.
+        let list_times = |get_rate: fn(&ComputeSpeed) -> u64| {
+            Vec::from_iter(hosts.iter().map(|host| (get_rate(&host.speed).max(1) as f64).recip()))
+        };
+        let mut weightings = vec![layer_times];
+        for times in
+            [list_times(|speed| speed.read_bytes_per_second), list_times(|speed| speed.matrix_operations_per_second)]
+        {
+            let ratios = times.iter().zip(&weightings[0]).map(|(time, layer_time)| time / layer_time);
+            let is_distinct =
+                ratios.clone().fold(0.0, f64::max) > MIN_DISTINCT_WEIGHT_RATIO * ratios.fold(f64::MAX, f64::min);
+            weightings.extend(is_distinct.then_some(times));
+        }
+        let mut choices = Vec::new();
+        weightings.iter().for_each(|times| self.add_share_choices(&hosts, times, &mut choices));
+        let mut choices = Vec::from_iter(choices.into_iter().map(attach_seconds));
         choices.retain(|(seconds, _)| *seconds < max_seconds);
         choices.sort_by(|a, b| a.0.total_cmp(&b.0));
 
@@ -146,39 +171,47 @@ impl<'a, 'b> Groups<'a, 'b> {
         Some(tables)
     }
 
-    /// The members' current shares, and for each size of a unit and each layer count the fastest shares that should fit.
+    /// Adds the members' current shares, and for each size of a unit and each layer count the fastest shares that should fit.
     /// Each comes with the factor by which it must beat a simpler choice.
-    fn list_share_choices(&self, hosts: &[&Host], layer_times: &[f64]) -> Vec<(f64, Vec<Share>)> {
+    fn add_share_choices(&self, hosts: &[&Host], layer_times: &[f64], choices: &mut Vec<(f64, Vec<Share>)>) {
         let (context, layer_count) = (self.capacity.context, self.capacity.context.layer_count);
         let current = hosts.iter().map(|host| context.find_current_share(host.id)).collect::<Option<Vec<Share>>>();
-        let current = current.filter(|shares| Share::is_partition(shares.iter().copied()));
-        let mut choices = Vec::from_iter(current.map(|shares| (MIN_FINER_SHARE_GAIN.recip(), shares)));
-        let layer_bytes = self.get_share_table(Share::WHOLE).memory_sums[layer_count] as f64 / layer_count as f64;
-        let layer_capacities = Vec::from_iter(
-            hosts.iter().map(|host| host.memory_bytes.saturating_sub(self.overhead_bytes) as f64 / layer_bytes),
-        );
-        let division = &context.workload.profile.layers[layer_count.saturating_sub(1) / 2].division;
+        let current = current.filter(|shares| choices.is_empty() && Share::is_partition(shares.iter().copied()));
+        choices.extend(current.map(|shares| (MIN_FINER_SHARE_GAIN.recip(), shares)));
+        let profile = &context.workload.profile;
+        let division = &profile.layers[layer_count.saturating_sub(1) / 2].division;
         let term_count = division.queries.part_count as usize;
         let fine_count = (MAX_UNIT_COUNT / 2..=MAX_UNIT_COUNT)
             .rfind(|count| term_count.is_multiple_of(*count) || count.is_multiple_of(term_count.max(1)));
         let unit_counts = [hosts.len(), division.count_kv_heads() as usize, fine_count.unwrap_or(MAX_UNIT_COUNT)];
-        for (rank, unit_count) in (0..).zip(unit_counts) {
-            let mut held_count = 1.0;
-            while let Some(units) = divide_units(unit_count, layer_times, &layer_capacities, held_count) {
-                let limits = units.iter().zip(&layer_capacities).map(|(units, capacity)| capacity / units);
-                let max_held_count = unit_count as f64 * limits.fold(f64::INFINITY, f64::min);
+        let free_bytes =
+            Vec::from_iter(hosts.iter().map(|host| host.memory_bytes.saturating_sub(self.overhead_bytes) as f64));
+        // The first member of a chain also holds the embedding, and the last one samples.
+        let mut memories = [free_bytes.clone(), free_bytes.clone(), free_bytes];
+        memories[1][0] -= profile.embedding.resident_bytes as f64;
+        memories[2][hosts.len() - 1] -= compute_head_overhead_bytes(profile) as f64;
+        for ((rank, unit_count), memories) in
+            (0..).zip(unit_counts).flat_map(|units| memories.iter().map(move |memories| (units, memories)))
+        {
+            let [fixed_bytes, divided_bytes] = self.layer_bytes;
+            let count_layers =
+                |index: usize, units: f64| memories[index] / (fixed_bytes + divided_bytes * units / unit_count as f64);
+            let mut held_count = MIN_LAYER_COUNT;
+            while let Some(units) =
+                divide_units(unit_count, layer_times, |index, units| count_layers(index, units) >= held_count)
+            {
+                let limits = units.iter().enumerate().map(|(index, &units)| count_layers(index, units));
+                held_count = LAYER_COUNT_FACTOR * limits.fold(f64::INFINITY, f64::min);
                 let shares = Share::divide_whole(&units);
                 if choices.iter().all(|(_, other)| *other != shares) {
                     choices.push((MIN_FINER_SHARE_GAIN.powi(rank), shares));
                 }
-                // Tensors that every member holds make the true count lower.
-                if max_held_count > 1.5 * layer_count as f64 {
+                // Layers differ in size, and the head adds to them.
+                if held_count > 2.0 * layer_count as f64 {
                     break;
                 }
-                held_count = max_held_count * LAYER_COUNT_FACTOR;
             }
         }
-        choices
     }
 
     /// `compute_value` for each layer. It is called once for equal layers.
@@ -202,8 +235,6 @@ impl<'a, 'b> Groups<'a, 'b> {
         let build_table = || {
             let (workload, slot_count) = (self.capacity.context.workload, self.capacity.get_slot_count());
             let (profile, context_tokens) = (&workload.profile, workload.context_tokens);
-            let overhead_bytes =
-                self.overhead_bytes - if share.is_whole() { compute_exchange_bytes(profile) } else { 0 };
             let sizes = self.map_layers(|layer| {
                 let stage = self.build_layer_stage(&self.hosts[0], layer, share);
                 let memory = compute_member_memory(profile, stage.get_layers(), share, slot_count, context_tokens);
@@ -212,7 +243,7 @@ impl<'a, 'b> Groups<'a, 'b> {
                 let prediction = prediction.filter(|_| stage.has_prediction_layer).unwrap_or_default();
                 let shards = stage.list_shard_shares(profile.layers.len() as u32);
                 let disk_bytes: u64 = shards.map(|(key, share)| get_share_disk_bytes(profile, key, share)).sum();
-                (memory.get_total_bytes() + prediction.get_total_bytes() - overhead_bytes, disk_bytes)
+                (memory.get_total_bytes() + prediction.get_total_bytes() - self.overhead_bytes, disk_bytes)
             });
             Rc::new(ShareTable {
                 memory_sums: compute_prefix_sums(sizes.iter().map(|size| size.0)),
@@ -262,10 +293,22 @@ fn list_equal_layers(profile: &ModelProfile) -> Vec<usize> {
     (0..profile.layers.len()).map(find_equal).collect()
 }
 
-/// Gives each member at least one of `unit_count` units, and no more than its memory for `layer_capacities` whole layers
-/// holds of `held_count` layers, so that the slowest member finishes soonest. `None` if the units do not fit.
-fn divide_units(unit_count: usize, layer_times: &[f64], layer_capacities: &[f64], held_count: f64) -> Option<Vec<f64>> {
-    let has_room = |index: usize, units: f64| units * held_count <= unit_count as f64 * layer_capacities[index];
+/// The weights and the cache of a mean layer that every member holds, and those that shares divide.
+fn estimate_layer_bytes(capacity: &Capacity) -> [f64; 2] {
+    let Workload { profile, context_tokens, .. } = capacity.context.workload;
+    let [half, whole] = [Share { start: 0, end: Share::UNIT_COUNT / 2 }, Share::WHOLE].map(|share| {
+        let layers = (0..profile.layers.len() as u32).map(|layer| profile.select_layer_share(layer, share));
+        let sizes = layers
+            .map(|layer| layer.resident_bytes + layer.count_cache_bytes(capacity.get_slot_count(), *context_tokens));
+        sizes.sum::<u64>() as f64 / profile.layers.len() as f64
+    });
+    let fixed_bytes = (2.0 * half - whole).clamp(0.0, whole);
+    [fixed_bytes, whole - fixed_bytes]
+}
+
+/// Gives each member at least one of `unit_count` units, and only as many as it `has_room` for, so that the slowest
+/// member finishes soonest. `None` if the units do not fit.
+fn divide_units(unit_count: usize, layer_times: &[f64], has_room: impl Fn(usize, f64) -> bool) -> Option<Vec<f64>> {
     let mut units = vec![1.0; layer_times.len()];
     for _ in 0..unit_count.checked_sub(units.len())? {
         let get_seconds = |index: usize| (units[index] + 1.0) * layer_times[index];

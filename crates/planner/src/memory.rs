@@ -108,8 +108,8 @@ pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
 
 /// What a member of a group needs beyond that: the sums of the rows in flight, as computed, sent and received.
 pub fn compute_exchange_bytes(profile: &ModelProfile) -> u64 {
-    /// Three packed values of nearly the largest size. Most take 2 bytes.
-    const BYTES_PER_VALUE: u64 = 22;
+    /// Packed values take 12 to 16 bits on average. A member holds at most its own, two sets that it sends, and the received ones.
+    const BYTES_PER_VALUE: u64 = 8;
     let value_count = profile.activation_bytes_per_token / size_of::<f32>() as u64;
     u64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) * value_count * BYTES_PER_VALUE
 }

@@ -5,7 +5,7 @@ use crate::{
     capacity::Capacity,
     context::{Context, Host, list_nodes},
     objective::LONE_TIME_FRACTION,
-    search::{SearchOptions, search_chain, search_chain_with_groups, shortlist_hosts},
+    search::{SearchOptions, search_chain, search_chain_with_groups, shortlist_hosts, shortlist_small_hosts},
 };
 use layerpool_types::NodeId;
 use std::collections::{BTreeSet, VecDeque};
@@ -85,10 +85,12 @@ pub(crate) fn search_single_chain<'a>(
     step_budget: usize,
 ) -> Option<ChainLayout> {
     let capacity = Capacity::new(context, slot_count);
-    let hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
+    let small_hosts = shortlist_small_hosts(&capacity, &hosts);
+    let mut hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
     let options =
         SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget };
     let plain = search_chain(&capacity, &hosts, options)?;
+    hosts.extend(small_hosts);
     let grouped = context.pool.allows_groups.then(|| search_chain_with_groups(&capacity, &hosts, options, &plain));
     let is_worthwhile = |grouped: &ChainLayout| {
         let [full_gain, lone_gain] = [slot_count, 1].map(|session_count| {

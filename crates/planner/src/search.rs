@@ -4,7 +4,7 @@ use crate::{
     ChainLayout,
     capacity::Capacity,
     context::Host,
-    cuts::{Problem, Solution},
+    cuts::{MAX_ENUMERATED_HOST_COUNT, Problem, Solution},
     groups::Groups,
 };
 use layerpool_types::ShardKey;
@@ -72,6 +72,15 @@ pub(crate) fn shortlist_hosts<'a>(capacity: &Capacity, ranked: Vec<Host<'a>>) ->
     shortlist
 }
 
+/// The fastest few of `hosts` whose memory holds no layer, but may hold a share of one.
+pub(crate) fn shortlist_small_hosts<'a>(capacity: &Capacity, hosts: &[Host<'a>]) -> Vec<Host<'a>> {
+    let smallest_bytes = capacity.get_smallest_stage_bytes();
+    let mut small =
+        Vec::from_iter(hosts.iter().filter(|host| host.memory_bytes < smallest_bytes && host.can_join_group()));
+    small.sort_by_key(|host| (host.current_layers.is_none(), Reverse(host.speed.read_bytes_per_second)));
+    small.into_iter().take(SHORTLIST_HOST_COUNT / 2).cloned().collect()
+}
+
 /// Finds the chain with the shortest cycle on a subset of `hosts`, which are in order of preference.
 pub(crate) fn search_chain<'a>(
     capacity: &Capacity<'a, '_>,
@@ -87,27 +96,7 @@ pub(crate) fn search_chain<'a>(
     if starts.is_empty() {
         starts.extend(find_feasible_order(&problem).and_then(|order| search.start_from(order)));
     }
-    let mut best = search.improve_starts(starts)?;
-    // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
-    let mut sampled_count = 0;
-    let order_count = (2..=hosts.len()).fold(1usize, usize::saturating_mul);
-    let draw_count = order_count.min(options.step_budget / STEPS_PER_SAMPLE);
-    for index in 0..draw_count {
-        if search.solve_count == 0 || draw_count < order_count && sampled_count == MAX_SAMPLED_ORDER_COUNT {
-            break;
-        }
-        let mut order = build_scattered_order(hosts.len(), index);
-        let Some(mut solution) = problem.solve_order(&order, Some(&best), true) else { continue };
-        search.solve_count -= 1;
-        sampled_count += 1;
-        if sampled_count <= RESTART_COUNT || solution.objective < best.objective * (1.0 - MIN_GAIN) {
-            search.improve_order(&mut order, &mut solution);
-            if solution.objective < best.objective * (1.0 - MIN_GAIN) {
-                best = solution;
-            }
-        }
-    }
-    problem.build_layout(&best)
+    problem.build_layout(&search.find_best(starts, options.step_budget)?)
 }
 
 /// Like `search_chain`, where hosts may also form groups. `plain` is the result of `search_chain` for `hosts`.
@@ -132,7 +121,12 @@ pub(crate) fn search_chain_with_groups<'a>(
     }
     let starts = Vec::from_iter(seeds.into_iter().filter_map(|order| search.start_from(order)));
     let has_group = |(_, solution): &(_, Solution)| solution.spans.iter().any(|(table, _)| table.members.len() > 1);
-    starts.iter().any(has_group).then(|| problem.build_layout(&search.improve_starts(starts)?))?
+    // Among few hosts, the seed orders may separate the only ones that gain from a group.
+    let list_pairs = || (0..hosts.len()).flat_map(|last| (0..last).map(move |first| [first, last]));
+    let has_pair = |groups: &Groups| list_pairs().any(|pair| !groups.list_tables(&pair).is_empty());
+    let is_promising = starts.iter().any(has_group)
+        || hosts.len() <= MAX_ENUMERATED_HOST_COUNT && problem.groups.as_ref().is_some_and(has_pair);
+    is_promising.then(|| problem.build_layout(&search.find_best(starts, options.step_budget)?))?
 }
 
 struct OrderSearch<'a, 'b> {
@@ -150,13 +144,37 @@ impl OrderSearch<'_, '_> {
         Some((order, solution))
     }
 
-    fn improve_starts(&mut self, mut starts: Vec<(Vec<usize>, Solution)>) -> Option<Solution> {
+    fn is_exhausted(&self) -> bool {
+        self.solve_count == 0 || self.problem.count_steps() > self.max_step_count
+    }
+
+    fn find_best(&mut self, mut starts: Vec<(Vec<usize>, Solution)>, step_budget: usize) -> Option<Solution> {
         starts.sort_by(|a, b| a.1.objective.total_cmp(&b.1.objective));
         for is_first_fixed in [false, true] {
             self.is_first_fixed = is_first_fixed;
             starts.iter_mut().for_each(|(order, solution)| self.improve_order(order, solution));
         }
-        starts.into_iter().map(|(_, solution)| solution).min_by(|a, b| a.objective.total_cmp(&b.objective))
+        let (_, mut best) = starts.into_iter().min_by(|a, b| a.1.objective.total_cmp(&b.1.objective))?;
+        // What is left of the budget goes to scattered orders, which matter where hops failed or memory is tight.
+        let (mut sampled_count, host_count) = (0, self.problem.hosts.len());
+        let order_count = (2..=host_count).fold(1usize, usize::saturating_mul);
+        let draw_count = order_count.min(step_budget / STEPS_PER_SAMPLE);
+        for index in 0..draw_count {
+            if self.is_exhausted() || draw_count < order_count && sampled_count == MAX_SAMPLED_ORDER_COUNT {
+                break;
+            }
+            let mut order = build_scattered_order(host_count, index);
+            let Some(mut solution) = self.problem.solve_order(&order, Some(&best), true) else { continue };
+            self.solve_count -= 1;
+            sampled_count += 1;
+            if sampled_count <= RESTART_COUNT || solution.objective < best.objective * (1.0 - MIN_GAIN) {
+                self.improve_order(&mut order, &mut solution);
+                if solution.objective < best.objective * (1.0 - MIN_GAIN) {
+                    best = solution;
+                }
+            }
+        }
+        Some(best)
     }
 
     fn converge_rate(&self, order: &[usize], mut solution: Solution) -> Solution {
@@ -185,8 +203,7 @@ impl OrderSearch<'_, '_> {
         let move_count = MOVES.len() * host_count * host_count;
         let mut failure_count = 0;
         for index in (0..move_count).cycle() {
-            if failure_count == move_count || self.solve_count == 0 || self.problem.count_steps() > self.max_step_count
-            {
+            if failure_count == move_count || self.is_exhausted() {
                 break;
             }
             failure_count += 1;

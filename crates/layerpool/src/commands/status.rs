@@ -139,9 +139,8 @@ fn format_chain(chain: &ChainStatus) -> String {
         let progress = stage.progress.as_ref().map(|progress| {
             format!("{} {}%", progress.activity, progress.done_bytes * 100 / progress.total_bytes.max(1))
         });
-        let layers = format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer);
         [
-            if stage.share.is_whole() { layers } else { format!("{} of {layers}", stage.share) },
+            format_layers(stage.first_layer, stage.layer_count, stage.share, stage.has_prediction_layer),
             stage.node.clone(),
             format_weights(stage.weight_bytes, stage.on_disk_bytes),
             format_size(stage.cache_bytes),

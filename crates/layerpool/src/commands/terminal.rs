@@ -42,9 +42,15 @@ pub fn write_notice(text: impl std::fmt::Display) {
     let _ = write!(std::io::stderr(), "{text}");
 }
 
-pub fn format_layers(first_layer: u32, layer_count: u32, has_prediction_layer: bool) -> String {
+pub fn format_layers(
+    first_layer: u32,
+    layer_count: u32,
+    share: layerpool_types::Share,
+    has_prediction_layer: bool,
+) -> String {
     let suffix = if has_prediction_layer { "+prediction" } else { "" };
-    format!("{first_layer}-{}{suffix}", (first_layer + layer_count).saturating_sub(1))
+    let prefix = if share.is_whole() { String::new() } else { format!("{share} of ") };
+    format!("{prefix}{first_layer}-{}{suffix}", (first_layer + layer_count).saturating_sub(1))
 }
 
 /// Aligns `rows` in columns, under the first row as a heading.

@@ -2,7 +2,10 @@
 
 use crate::simulation::*;
 use layerpool_fleet::Fleet;
+use layerpool_planner::*;
 use layerpool_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Machines with 9 GB, from `(count, read GB/s, link)`. Each has 30 GOP/s for each GB/s.
 fn build_fleet(machines: &[(usize, f64, &str)]) -> Fleet {
@@ -46,4 +49,49 @@ fn shares_follow_the_speeds_of_the_members() {
     let mut fractions = Vec::from_iter(simulation.list_stages().map(|stage| (stage.node, stage.share.get_fraction())));
     fractions.sort_by_key(|&(node, _)| node);
     assert_eq!(Vec::from_iter(fractions.iter().map(|&(_, fraction)| fraction)), [0.5, 0.25, 0.25]);
+}
+
+#[test]
+fn a_member_with_little_memory_gets_the_share_that_fits() {
+    let mut fleet = build_fleet(&[(3, 10.0, LAN)]);
+    (fleet.machines[0].budget_bytes, fleet.machines[2].budget_bytes) = (20_000_000_000, 6_000_000_000);
+    fleet.machines[1].budget_bytes = fleet.machines[0].budget_bytes;
+    let simulation = form_plan(fleet, "studio,layers=4");
+    let member = simulation.list_stages().find(|stage| stage.node == simulation.find_node("node0-2")).unwrap();
+    assert_eq!(list_member_counts(&simulation), [3]);
+    assert!((0.15..0.3).contains(&member.share.get_fraction()), "{member:?}");
+}
+
+#[test]
+fn fast_machines_keep_a_chain_on_a_virtual_network_and_form_groups_on_a_lan() {
+    let has_groups = |link: &str| {
+        let mut fleet = build_fleet(&[(20, 80.0, link)]);
+        fleet.machines.iter_mut().for_each(|machine| machine.budget_bytes = 29_000_000_000);
+        list_member_counts(&form_plan(fleet, "studio")).iter().any(|&count| count > 1)
+    };
+    assert!(has_groups("to = 'core', rate = '1 Gbit/s', delay_ms = 0.04"));
+    assert!(has_groups("to = 'core', rate = '1500 Mbit/s', delay_ms = 0.15"));
+    assert!(!has_groups("to = 'core', rate = '1500 Mbit/s', delay_ms = 0.15, spread_ms = 0.75"));
+    assert!(!has_groups("to = 'core', rate = '1500 Mbit/s', delay_ms = 0.5, spread_ms = 0.1"));
+}
+
+#[test]
+fn groups_are_given_up_once_for_slow_exchanges_and_not_for_noise() {
+    let mut simulation = form_plan(build_fleet(&[(8, 12.0, LAN)]), "studio,layers=8");
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..120 {
+        // Exchanges are mostly as predicted, and ten times as slow in every fourth half minute.
+        let factor = if simulation.now_seconds / 30 % 4 == 0 { 10 } else { 1 };
+        for (node, machine) in simulation.pool.nodes.values_mut().zip(&mut simulation.fleet.machines) {
+            node.exchange_microseconds = Some(factor * rng.random_range(300..1200));
+            machine.links[0].spread_microseconds = rng.random_range(0..200);
+        }
+        simulation.run_seconds(30);
+    }
+    assert!(simulation.history.len() == 1 && list_member_counts(&simulation).iter().all(|&count| count > 1));
+    simulation.pool.nodes.values_mut().for_each(|node| node.exchange_microseconds = Some(20_000));
+    simulation.run_seconds(300);
+    assert_eq!(simulation.count_changes(ChangeKind::Improvement), 1);
+    simulation.run_seconds(3600);
+    assert_eq!((list_member_counts(&simulation), simulation.history.len()), (vec![1; 8], 2));
 }

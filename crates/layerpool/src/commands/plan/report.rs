@@ -5,12 +5,12 @@ use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState, Pool,
     Traffic, Workload, assess_failure, assess_paging, assess_wireless_loss, assign_backups, explain_nodes,
-    get_shard_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second,
-    sum_assigned_bytes, sum_model_disk_bytes,
+    get_shard_disk_bytes, get_share_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds,
+    predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
-    ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, PagingCost, Stage, StageMemory,
-    format_bit_rate, format_size,
+    ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, PagingCost, Share, Stage,
+    StageMemory, format_bit_rate, format_size,
 };
 use serde::Serialize;
 use std::{
@@ -113,6 +113,7 @@ struct StageReport {
     node: String,
     first_layer: u32,
     layer_count: u32,
+    share: Share,
     has_prediction_layer: bool,
     #[serde(flatten)]
     memory: StageMemory,
@@ -221,7 +222,7 @@ impl PlanReport {
         for chain in &self.chains {
             let rows = chain.stages.iter().map(|stage| {
                 [
-                    format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer),
+                    format_layers(stage.first_layer, stage.layer_count, stage.share, stage.has_prediction_layer),
                     stage.node.clone(),
                     format_weights(stage.memory.weight_bytes, stage.on_disk_bytes),
                     format_size(stage.memory.cache_bytes),
@@ -283,6 +284,7 @@ fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
         node: pool.nodes[&stage.node].name.clone(),
         first_layer: stage.first_layer,
         layer_count: stage.layer_count,
+        share: stage.share,
         has_prediction_layer: stage.has_prediction_layer,
         memory: stage.memory,
         on_disk_bytes: stage.get_on_disk_bytes(),
@@ -320,8 +322,12 @@ fn describe_nodes(inputs: Inputs, drafters: &DrafterAssignments) -> (Vec<NodeRep
             assigned_bytes: sum_assigned_bytes(own_stages().copied(), id)
                 + drafters.get(&id).map_or(0, |drafter| drafter.memory.get_total_bytes()),
             shard_disk_bytes: own_stages()
-                .flat_map(|stage| stage.list_shards(profile.layers.len() as u32))
-                .map(get_copied_bytes)
+                .flat_map(|stage| stage.list_shard_shares(profile.layers.len() as u32))
+                .map(
+                    |(key, share)| {
+                        if node.shards.contains(&key) { 0 } else { get_share_disk_bytes(profile, key, share) }
+                    },
+                )
                 .sum(),
             backup_disk_bytes: backups.get(&id).into_iter().flatten().copied().map(get_copied_bytes).sum(),
             reason,
