@@ -93,13 +93,18 @@ pub(crate) struct Problem<'a, 'b> {
 }
 
 impl<'a, 'b> Problem<'a, 'b> {
-    /// `None` if the longest ranges of all hosts together are shorter than the model.
-    pub fn new(capacity: &'b Capacity<'a, 'b>, hosts: &'b [Host<'a>], options: SearchOptions) -> Option<Self> {
+    /// Without `groups`, `None` if the longest ranges of all hosts together are shorter than the model.
+    pub fn new(
+        capacity: &'b Capacity<'a, 'b>,
+        hosts: &'b [Host<'a>],
+        options: SearchOptions,
+        groups: Option<Groups<'a, 'b>>,
+    ) -> Option<Self> {
         let (context, cost_model) = (capacity.context, &capacity.cost_model);
         let range_ends: Vec<Vec<usize>> = hosts.iter().map(|host| capacity.list_range_ends(host)).collect();
         let max_lengths =
             range_ends.iter().filter_map(|ends| ends.iter().zip(0..).map(|(end, start)| end - start).max());
-        if max_lengths.sum::<usize>() < context.layer_count {
+        if groups.is_none() && max_lengths.sum::<usize>() < context.layer_count {
             return None;
         }
         let build_table = |((index, host), range_ends): ((usize, &Host), _)| {
@@ -132,7 +137,7 @@ impl<'a, 'b> Problem<'a, 'b> {
             capacity,
             hosts,
             tables: hosts.iter().enumerate().zip(range_ends).map(build_table).collect(),
-            groups: None,
+            groups,
             step_count: Cell::new(0),
             hops: hosts.iter().flat_map(|from| hosts.iter().map(|to| build_hop(from, to))).collect(),
         })

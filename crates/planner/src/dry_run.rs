@@ -75,7 +75,7 @@ impl Pool {
             (build_node_id(index), node)
         };
         let nodes = fleet.machines.iter().enumerate().map(build_node).collect();
-        Self { nodes, allows_groups: crate::inputs::is_group_search_enabled(), ..Self::default() }
+        Self { nodes, group_policy: crate::GroupPolicy::from_environment(), ..Self::default() }
     }
 
     /// Gives the model's file to the node `id`.

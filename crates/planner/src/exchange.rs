@@ -1,6 +1,6 @@
 //! The time of a group's exchanges. `journal/group-planning.md` has the measurements behind the constants.
 
-use crate::{cost::HopCost, links::Links};
+use crate::{GroupPolicy, cost::HopCost, links::Links};
 use layerpool_types::{EXCHANGE_OVERHEAD_SECONDS, ModelProfile, NodeId, PACKED_SUM_FRACTION, compute_expected_maximum};
 
 /// Until a wired hop of the pool is measured, the search assumes at most the round trip of a LAN. It then proposes the
@@ -10,6 +10,9 @@ const MAX_PRIOR_ROUND_TRIP_MICROSECONDS: u32 = 300;
 const BLOCK_DEVIATION: f64 = 0.1;
 /// Observed exchanges replace the prediction from this multiple of it. They also include the wait for a larger share.
 const MIN_OBSERVED_RATIO: f64 = 2.0;
+
+/// The part of its time that a group is charged with `GroupPolicy::Always`.
+const FREE_TIME_FRACTION: f64 = 0.1;
 
 /// The links between the members of a group.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +24,8 @@ pub(crate) struct GroupLinks {
     pub row_seconds: f64,
     /// What the members' earlier exchanges suggest for the whole of an exchange. Zero without observations.
     observed_seconds: f64,
+    /// With `GroupPolicy::Always`.
+    is_free: bool,
 }
 
 impl GroupLinks {
@@ -42,12 +47,14 @@ impl GroupLinks {
         group.delay_seconds += EXCHANGE_OVERHEAD_SECONDS + compute_expected_maximum(peer_count) * spread_seconds;
         let observed_seconds: f64 = members.iter().map(|&member| links.get_observed_exchange_seconds(member)).sum();
         group.observed_seconds = compute_expected_maximum(peer_count) * observed_seconds / members.len() as f64;
-        Some(group)
+        let is_free = links.pool.group_policy == GroupPolicy::Always;
+        Some(if is_free { Self { member_count: members.len(), is_free, ..Self::default() } } else { group })
     }
 
     /// How much longer a block takes on the slowest member than on any one.
     pub fn compute_straggler_factor(self) -> f64 {
-        1.0 + BLOCK_DEVIATION * (compute_expected_maximum(self.member_count) - 1.0)
+        let factor = 1.0 + BLOCK_DEVIATION * (compute_expected_maximum(self.member_count) - 1.0);
+        if self.is_free { FREE_TIME_FRACTION } else { factor }
     }
 
     /// The time of a member's link in one exchange of a decode row, which goes to every peer.
@@ -64,7 +71,8 @@ impl GroupLinks {
     pub fn compute_wait_seconds(self, block_seconds: f64) -> f64 {
         let other_seconds =
             self.compute_decode_transfer_seconds() + (self.compute_straggler_factor() - 1.0) * block_seconds;
-        let is_contradicted = self.observed_seconds > MIN_OBSERVED_RATIO * (self.delay_seconds + other_seconds);
+        let is_contradicted =
+            !self.is_free && self.observed_seconds > MIN_OBSERVED_RATIO * (self.delay_seconds + other_seconds);
         if is_contradicted { self.observed_seconds - other_seconds } else { self.delay_seconds }
     }
 }

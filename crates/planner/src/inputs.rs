@@ -134,20 +134,37 @@ pub struct Pool {
     pub equivalent_models: BTreeSet<ContentHash>,
     /// The draft model that is selected with the workload.
     pub draft: Option<DraftModel>,
-    /// Whether the search may form groups, which make one chat up to three times as fast on a LAN. It is off until the
-    /// fault tests pass with them. See `journal/group-planning.md`.
-    pub allows_groups: bool,
+    pub group_policy: GroupPolicy,
 }
 
-/// The default of `Pool::allows_groups`.
-pub(crate) fn is_group_search_enabled() -> bool {
-    std::env::var_os("LAYERPOOL_GROUPS").is_some()
+/// Whether the search forms groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum GroupPolicy {
+    /// The default until the fault tests pass with groups, which make one chat up to three times as fast on a LAN.
+    /// See `journal/group-planning.md`.
+    #[default]
+    Never,
+    WhereFaster,
+    /// For tests, whose models are too small to gain: groups are predicted to be fast on any wired links.
+    Always,
+}
+
+impl GroupPolicy {
+    /// `LAYERPOOL_GROUPS` selects the policy in tests of whole processes.
+    pub(crate) fn from_environment() -> Self {
+        match std::env::var("LAYERPOOL_GROUPS").as_deref() {
+            Ok("never") => Self::Never,
+            Ok("always") => Self::Always,
+            Ok(_) => Self::WhereFaster,
+            Err(_) => Self::default(),
+        }
+    }
 }
 
 impl Pool {
     /// A pool of measured nodes, with the known errors of their measurements corrected.
     pub fn from_measurements(nodes: BTreeMap<NodeId, PoolNode>, hops: BTreeMap<Hop, HopMeasurement>) -> Self {
-        let mut pool = Self { nodes, hops, allows_groups: is_group_search_enabled(), ..Self::default() };
+        let mut pool = Self { nodes, hops, group_policy: GroupPolicy::from_environment(), ..Self::default() };
         pool.correct_access_links();
         pool.average_similar_speeds();
         pool

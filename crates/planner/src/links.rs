@@ -113,7 +113,7 @@ impl Pool {
 
 #[derive(Clone)]
 pub(crate) struct Links<'a> {
-    pool: &'a Pool,
+    pub pool: &'a Pool,
     oldest_ms: u64,
     /// What slow measured hops have crossed, without their access links.
     bottlenecks: Vec<LinkEstimate>,

@@ -1,7 +1,7 @@
 //! The search for a whole plan: how many chains, and which nodes form each.
 
 use crate::{
-    ChainLayout,
+    ChainLayout, GroupPolicy,
     capacity::Capacity,
     context::{Context, Host, list_nodes},
     objective::LONE_TIME_FRACTION,
@@ -89,18 +89,39 @@ pub(crate) fn search_single_chain<'a>(
     let mut hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
     let options =
         SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget };
-    let plain = search_chain(&capacity, &hosts, options)?;
+    let plain = search_chain(&capacity, &hosts, options);
     hosts.extend(small_hosts);
-    let grouped = context.pool.allows_groups.then(|| search_chain_with_groups(&capacity, &hosts, options, &plain));
-    let is_worthwhile = |grouped: &ChainLayout| {
-        let [full_gain, lone_gain] = [slot_count, 1].map(|session_count| {
-            context.predict_throughput(session_count, &grouped.stages)
-                / context.predict_throughput(session_count, &plain.stages)
-        });
-        full_gain >= MIN_LOADED_GROUP_GAIN
-            && full_gain * (lone_gain / full_gain).powf(LONE_TIME_FRACTION) >= MIN_GROUP_GAIN
+    search_faster_groups(&capacity, &hosts, options, plain.as_ref()).or(plain)
+}
+
+/// A chain with groups that is clearly faster than `plain`, the best one without. Shares fill the memory more closely than
+/// layers do, so groups may fit where no plain chain does. They must then beat one that has a little more memory.
+fn search_faster_groups<'a>(
+    capacity: &Capacity<'a, '_>,
+    hosts: &[Host<'a>],
+    options: SearchOptions,
+    plain: Option<&ChainLayout>,
+) -> Option<ChainLayout> {
+    let context = Some(capacity.context).filter(|context| context.pool.group_policy != GroupPolicy::Never)?;
+    let search_larger_hosts = || {
+        let total_bytes = hosts.iter().map(|host| host.memory_bytes).fold(0, u64::saturating_add);
+        let layer_bytes = (0..context.layer_count).map(|layer| capacity.get_stage_bytes(layer..layer + 1)).max()?;
+        let add_memory = |host: &Host<'a>| {
+            let added_bytes = if host.can_join_group() { layer_bytes } else { 0 };
+            Host { memory_bytes: host.memory_bytes.saturating_add(added_bytes), ..host.clone() }
+        };
+        let hosts =
+            (total_bytes >= capacity.get_stage_bytes(0..context.layer_count)).then(|| hosts.iter().map(add_memory))?;
+        search_chain(capacity, &Vec::from_iter(hosts), SearchOptions { step_budget: 0, ..options })
     };
-    Some(grouped.flatten().filter(is_worthwhile).unwrap_or(plain))
+    let plain = plain.cloned().or_else(search_larger_hosts)?;
+    let grouped = search_chain_with_groups(capacity, hosts, options, &plain)?;
+    let [full_gain, lone_gain] = [plain.slot_count, 1].map(|session_count| {
+        context.predict_throughput(session_count, &grouped.stages)
+            / context.predict_throughput(session_count, &plain.stages)
+    });
+    let mean_gain = full_gain * (lone_gain / full_gain).powf(LONE_TIME_FRACTION);
+    (full_gain >= MIN_LOADED_GROUP_GAIN && mean_gain >= MIN_GROUP_GAIN).then_some(grouped)
 }
 
 /// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.

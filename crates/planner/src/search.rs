@@ -87,7 +87,7 @@ pub(crate) fn search_chain<'a>(
     hosts: &[Host<'a>],
     options: SearchOptions,
 ) -> Option<ChainLayout> {
-    let problem = Problem::new(capacity, hosts, options)?;
+    let problem = Problem::new(capacity, hosts, options, None)?;
     let solve_count = options.step_budget / problem.estimate_step_count().max(1);
     let mut search = OrderSearch { problem: &problem, solve_count, max_step_count: usize::MAX, is_first_fixed: false };
     let mut seeds = vec![build_keeping_order(&problem), (0..hosts.len()).collect(), build_link_order(&problem)];
@@ -99,7 +99,7 @@ pub(crate) fn search_chain<'a>(
     problem.build_layout(&search.find_best(starts, options.step_budget)?)
 }
 
-/// Like `search_chain`, where hosts may also form groups. `plain` is the result of `search_chain` for `hosts`.
+/// Like `search_chain`, where hosts may also form groups. The order of `plain` is one of the seeds.
 pub(crate) fn search_chain_with_groups<'a>(
     capacity: &Capacity<'a, '_>,
     hosts: &[Host<'a>],
@@ -109,8 +109,7 @@ pub(crate) fn search_chain_with_groups<'a>(
     let find_stage = |host: &Host| plain.stages.iter().position(|stage| stage.node == host.id);
     let hosts =
         Vec::from_iter(hosts.iter().filter(|host| host.can_join_group() || find_stage(host).is_some()).cloned());
-    let mut problem = Problem::new(capacity, &hosts, options)?;
-    problem.groups = Some(Groups::new(capacity, &hosts, options));
+    let problem = Problem::new(capacity, &hosts, options, Some(Groups::new(capacity, &hosts, options)))?;
     let max_step_count = options.step_budget / STEPS_PER_GROUP_STEP;
     let mut search = OrderSearch { problem: &problem, solve_count: usize::MAX, max_step_count, is_first_fixed: false };
     let mut plain_order = Vec::from_iter(0..hosts.len());

@@ -26,7 +26,7 @@ const LAN: &str = "to = 'core', rate = '10 Gbit/s'";
 
 fn form_plan(fleet: Fleet, model: &str) -> Simulation {
     let mut simulation = Simulation::new(fleet, build_workload(model, 6, 32_768));
-    simulation.pool.allows_groups = true;
+    simulation.pool.group_policy = GroupPolicy::WhereFaster;
     simulation.run_until_active();
     simulation
 }
@@ -81,7 +81,7 @@ fn groups_are_given_up_once_for_slow_exchanges_and_not_for_noise() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     for _ in 0..120 {
         // Exchanges are mostly as predicted, and ten times as slow in every fourth half minute.
-        let factor = if simulation.now_seconds / 30 % 4 == 0 { 10 } else { 1 };
+        let factor = if (simulation.now_seconds / 30).is_multiple_of(4) { 10 } else { 1 };
         for (node, machine) in simulation.pool.nodes.values_mut().zip(&mut simulation.fleet.machines) {
             node.exchange_microseconds = Some(factor * rng.random_range(300..1200));
             machine.links[0].spread_microseconds = rng.random_range(0..200);
@@ -94,4 +94,19 @@ fn groups_are_given_up_once_for_slow_exchanges_and_not_for_noise() {
     assert_eq!(simulation.count_changes(ChangeKind::Improvement), 1);
     simulation.run_seconds(3600);
     assert_eq!((list_member_counts(&simulation), simulation.history.len()), (vec![1; 8], 2));
+}
+
+#[test]
+fn groups_hold_a_model_whose_whole_layers_do_not_fit() {
+    assert!(list_member_counts(&form_plan(build_fleet(&[(21, 12.0, LAN)]), "studio,layers=26")).len() < 21);
+}
+
+#[test]
+fn a_tiny_model_gets_groups_only_in_tests_that_demand_them() {
+    for (policy, has_groups) in [(GroupPolicy::WhereFaster, false), (GroupPolicy::Always, true)] {
+        let mut simulation = Simulation::new(build_fleet(&[(4, 12.0, LAN)]), build_workload("sparse", 6, 1024));
+        simulation.pool.group_policy = policy;
+        simulation.run_until_active();
+        assert_eq!(list_member_counts(&simulation).iter().any(|&count| count > 1), has_groups);
+    }
 }
