@@ -228,6 +228,8 @@ pub struct LocalStatus {
     #[serde(default)]
     pub cache: layerpool_types::CacheStatus,
     pub pipeline: layerpool_types::PipelineCounters,
+    #[serde(default)]
+    pub experts: layerpool_types::ExpertCacheStatus,
     /// Present during a pause that ends by itself.
     pub pause_end_unix_seconds: Option<u64>,
     /// Why the latest handover failed, until the next pause, handover or resume.

@@ -56,7 +56,8 @@ pub enum Effect {
     Reserve {
         budget_bytes: u64,
     },
-    /// Read the shards into memory, with one `Event::ShardLoaded` for each.
+    /// Read the pinned weights of the shards into memory, with one `Event::ShardLoaded` for each, and fill the caches of
+    /// their experts.
     Load,
     /// Run the stages or the drafter, and send `Event::StagesChanged` or `Event::DrafterChecked` from then on.
     Start,
@@ -84,6 +85,10 @@ pub enum Event {
         missing_bytes: u64,
     },
     ShardLoaded(ShardKey),
+    /// What the caches of the loaded shards have yet to read. It precedes an `Event::ShardLoaded` that raises it.
+    FillProgress {
+        unfilled_bytes: u64,
+    },
     /// Always `ChainReport::Loaded`.
     StagesChanged(ChainReport),
     DrafterChecked {

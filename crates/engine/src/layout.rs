@@ -8,6 +8,9 @@ use layerpool_model::{ModelHeader, TensorInfo};
 use layerpool_types::{ShardKey, Share};
 use std::ops::Range;
 
+/// The matrices of the routed experts. They end a shard's memory, and are all that may be on disk only.
+pub(crate) const EXPERT_MATRICES: [&str; 3] = ["ffn_gate_exps.weight", "ffn_up_exps.weight", "ffn_down_exps.weight"];
+
 /// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them,
 /// except for the experts' biases and the table of each token's experts, of which a row reads few.
 const MATRIX_ORDER: &[&str] = &[
@@ -159,7 +162,8 @@ impl ShardLayout {
         let mut memory_order: Vec<_> = tensors.iter_mut().collect();
         memory_order.sort_by_key(|(info, _)| {
             let index = MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name));
-            (info.name.ends_with("_exps.bias") || info.name.ends_with("_tid2eid.weight"), index)
+            let is_rarely_read = info.name.ends_with("_exps.bias") || info.name.ends_with("_tid2eid.weight");
+            (EXPERT_MATRICES.contains(&info.name.as_str()), is_rarely_read, index)
         });
         let mut offset = 0;
         for (info, storage) in &mut memory_order {
@@ -191,6 +195,19 @@ impl ShardLayout {
             }
         }
         Ok(Self { key, slices, tensors, byte_count: offset })
+    }
+
+    /// Each tensor with its range among the selected bytes of the shard.
+    pub fn list_tensor_ranges(&self) -> impl Iterator<Item = (&(TensorInfo, Storage), Range<u64>)> {
+        self.tensors.iter().scan(0, |end, tensor| {
+            *end += tensor.0.byte_count;
+            Some((tensor, *end - tensor.0.byte_count..*end))
+        })
+    }
+
+    /// The size of the memory before the routed experts.
+    pub fn count_pinned_bytes(&self) -> usize {
+        self.find_matrix(EXPERT_MATRICES[0]).map_or(self.byte_count, |matrix| matrix.offset)
     }
 
     pub fn find_storage(&self, name: &str) -> Option<Storage> {

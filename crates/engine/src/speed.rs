@@ -54,7 +54,13 @@ pub fn measure_speed(
     resident_shards: &[Arc<LoadedShard>],
 ) -> Result<SpeedMeasurement, EngineError> {
     // Any bytes are valid Q8_0 weights, and take the same time.
-    let mut regions: Vec<&[u8]> = resident_shards.iter().map(|shard| &shard.weights[..]).collect();
+    let passes =
+        Vec::from_iter(resident_shards.iter().map(|shard| Some(shard.get_expert_cache()?.begin_pass(&mut [], 0))));
+    let mut regions = Vec::from_iter(resident_shards.iter().zip(&passes).map(|(shard, pass)| match pass {
+        Some(pass) if !pass.is_complete() => &shard.weights[..],
+        // SAFETY: the shard has no cache, or a complete one that `passes` keeps so.
+        _ => unsafe { shard.weights.get_range(0..shard.layout.byte_count) },
+    }));
     let largest_bytes = regions.iter().map(|region| region.len()).max().unwrap_or(0);
     regions.retain(|region| region.len() >= (largest_bytes / 2).max(MIN_MEMORY_BYTES));
     let resident_bytes = regions.iter().map(|region| region.len()).sum::<usize>().min(MAX_MEMORY_BYTES / 2);

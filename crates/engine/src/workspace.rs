@@ -120,6 +120,7 @@ impl Workspace {
             pool,
             config,
             weights: &shard.weights,
+            shard,
             batch: &mut batch,
             cache,
             rope: &self.rope,
@@ -129,8 +130,8 @@ impl Workspace {
         };
         let arena = Arena::new(&mut self.scratch);
         match pass {
-            LayerPass::Whole => layer.run_rows(&mut context, arena),
-            LayerPass::Terms(block, outputs) => layer.compute_terms(&mut context, arena, block, outputs),
+            LayerPass::Whole => layer.run_rows(&mut context, arena)?,
+            LayerPass::Terms(block, outputs) => layer.compute_terms(&mut context, arena, block, outputs)?,
         }
         if has_attention {
             context.cache.states.record_batch(context.batch);

@@ -2,6 +2,7 @@
 
 use crate::error::require;
 use crate::{ModelError, Result};
+use layerpool_platform::UncachedFile;
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::ops::Range;
@@ -29,6 +30,11 @@ pub trait ReadAt: Send + Sync {
 
     /// Like `read_at`, for a reader that is expected to continue up to `_end`.
     fn read_with_readahead(&self, offset: u64, buffer: &mut [u8], _end: u64) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
+
+    /// Like `read_at`, but bypasses the operating system's cache if the bytes are stored as they are read.
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_at(offset, buffer)
     }
 
@@ -130,6 +136,11 @@ impl Extent {
         self.source.read_at(self.offset + offset, buffer)
     }
 
+    pub fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.check_range(offset, buffer.len() as u64)?;
+        self.source.read_uncached_at(self.offset + offset, buffer)
+    }
+
     pub fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {
         self.check_range(range.start, range.end - range.start)?;
         self.source.visit_range(self.offset + range.start..self.offset + range.end, visit)
@@ -194,8 +205,8 @@ impl FileVersion {
 pub fn open_file(path: &Path) -> Result<(Extent, FileVersion)> {
     let open = || {
         let file = File::open(path)?;
-        let metadata = file.metadata()?;
-        Ok((Extent::new(file, metadata.len()), FileVersion::from_metadata(path, &metadata)?))
+        let (metadata, uncached) = (file.metadata()?, UncachedFile::open_path(path)?);
+        Ok((Extent::new(LocalFile { file, uncached }, metadata.len()), FileVersion::from_metadata(path, &metadata)?))
     };
     open().map_err(ModelError::attach_path(path))
 }
@@ -203,6 +214,22 @@ pub fn open_file(path: &Path) -> Result<(Extent, FileVersion)> {
 impl ReadAt for File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         positioned_io::ReadAt::read_exact_at(self, offset, buffer)
+    }
+}
+
+/// Both handles are opened together, since the path may later name another file.
+struct LocalFile {
+    file: File,
+    uncached: UncachedFile,
+}
+
+impl ReadAt for LocalFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_at(offset, buffer)
+    }
+
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.uncached.read_exact_at(offset, buffer)
     }
 }
 
@@ -225,16 +252,32 @@ impl Concatenation {
             (start < range.end).then(|| (part, range.start.saturating_sub(start)..range.end.min(*end) - start))
         })
     }
-}
 
-impl ReadAt for Concatenation {
-    fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+    /// Calls `read_part` with each part that `buffer` overlaps, the offset in that part's source, and its bytes.
+    fn read_parts(
+        &self,
+        offset: u64,
+        mut buffer: &mut [u8],
+        read_part: impl Fn(&Extent, u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         for (part, range) in self.list_overlaps(offset..offset + buffer.len() as u64) {
             let (head, tail) = buffer.split_at_mut((range.end - range.start) as usize);
-            part.source.read_with_readahead(part.offset + range.start, head, part.offset + part.length)?;
+            read_part(part, part.offset + range.start, head)?;
             buffer = tail;
         }
         Ok(())
+    }
+}
+
+impl ReadAt for Concatenation {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_parts(offset, buffer, |part, offset, bytes| {
+            part.source.read_with_readahead(offset, bytes, part.offset + part.length)
+        })
+    }
+
+    fn read_uncached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_parts(offset, buffer, |part, offset, bytes| part.source.read_uncached_at(offset, bytes))
     }
 
     fn visit_range(&self, range: Range<u64>, visit: PieceVisitor) -> io::Result<()> {

@@ -242,6 +242,11 @@ impl ModelFile {
         Ok(!matches.contains(&false))
     }
 
+    fn find_extent(&self, key: ShardKey) -> io::Result<&Extent> {
+        let create_error = || io::Error::new(io::ErrorKind::NotFound, format!("the model has no shard {key:?}"));
+        self.shards.get(&key).ok_or_else(create_error)
+    }
+
     fn list_sample_chunks(&self, shard: &ShardManifest) -> BTreeSet<u64> {
         let (chunk_bytes, mut end) = (u64::from(shard.chunk_bytes), 0);
         if shard.key == ShardKey::Metadata {
@@ -264,10 +269,15 @@ pub(crate) fn replace_metadata(mut manifest: Manifest, content: Extent) -> Resul
 
 impl ShardSource for ModelFile {
     fn read_shard_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let shard = self.shards.get(&key);
-        let shard =
-            shard.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("the model has no shard {key:?}")))?;
-        shard.read_at(offset, buffer)
+        self.find_extent(key)?.read_at(offset, buffer)
+    }
+
+    fn read_uncached_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.find_extent(key)?.read_uncached_at(offset, buffer)
+    }
+
+    fn is_remote(&self) -> bool {
+        ModelFile::is_remote(self)
     }
 
     fn is_persistent(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use memmap2::MmapMut;
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -30,6 +30,56 @@ impl HugePageBuffer {
             interleave_numa_nodes(&mapping);
         }
         Ok(Self { mapping, offset, length })
+    }
+
+    /// Returns the whole pages inside `range` to the operating system. Their contents become unspecified, and they
+    /// occupy no memory until they are written. Windows keeps them committed.
+    ///
+    /// # Safety
+    /// No reference to a byte of `range` exists.
+    pub unsafe fn release_range(&self, range: Range<usize>) {
+        let Range { start, end } = self.select_whole_pages(range);
+        if start == end {
+            return;
+        }
+        // A huge page that starts before the range would occupy all of its memory.
+        #[cfg(target_os = "linux")]
+        let _ = self.mapping.advise_range(memmap2::Advice::NoHugePage, start, end - start);
+        // SAFETY: the pages belong to the mapping, and the caller does not use their contents.
+        unsafe {
+            let address = self.mapping.as_ptr().add(start).cast_mut().cast();
+            #[cfg(target_os = "linux")]
+            libc::madvise(address, end - start, libc::MADV_DONTNEED);
+            // On macOS, no advice frees memory at once and lets it be written again without another call.
+            #[cfg(all(unix, not(target_os = "linux")))]
+            {
+                let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANON);
+                let result = libc::mmap(address, end - start, protection, flags | libc::MAP_FIXED, -1, 0);
+                assert_eq!(result, address, "cannot replace pages: {}", io::Error::last_os_error());
+            }
+            #[cfg(windows)]
+            windows_sys::Win32::System::Memory::DiscardVirtualMemory(address, end - start);
+        }
+    }
+
+    /// Makes a range of `release_range` eligible for huge pages again.
+    pub fn reuse_range(&self, range: Range<usize>) {
+        let _pages = self.select_whole_pages(range.start..range.end.min(self.length - self.length % HUGE_PAGE_BYTES));
+        #[cfg(target_os = "linux")]
+        if !_pages.is_empty() {
+            let _ = self.mapping.advise_range(memmap2::Advice::HugePage, _pages.start, _pages.len());
+        }
+    }
+
+    /// The result counts from the start of the mapping.
+    fn select_whole_pages(&self, range: Range<usize>) -> Range<usize> {
+        #[cfg(unix)]
+        let page_bytes = rustix::param::page_size();
+        #[cfg(windows)]
+        let page_bytes = 4096;
+        assert!(range.end <= self.length, "range {range:?} exceeds length {}", self.length);
+        let start = (self.offset + range.start).next_multiple_of(page_bytes);
+        start..start.max((self.offset + range.end) / page_bytes * page_bytes)
     }
 }
 

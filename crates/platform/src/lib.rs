@@ -27,6 +27,7 @@ mod termination;
 mod thread_priority;
 mod throttle;
 mod type_ahead;
+mod uncached_file;
 mod worker_process;
 
 pub use change_time::{format_change_time, get_change_time};
@@ -58,6 +59,7 @@ pub use termination::delay_termination;
 pub use thread_priority::{lower_process_priority, lower_thread_priority, request_short_time_slices};
 pub use throttle::ComputeThrottle;
 pub use type_ahead::TypeAheadMode;
+pub use uncached_file::{UNCACHED_ALIGNMENT_BYTES, UncachedFile, align_buffer};
 pub use worker_process::{
     HEAP_LIMIT_EXIT_CODE, LimitedAllocator, create_worker_command, get_heap_growth, limit_heap_growth,
     measure_process_cpu_time, set_heap_limit,

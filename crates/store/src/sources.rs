@@ -58,6 +58,17 @@ impl Store {
         Ok(SourceHandle { store: self.clone(), id, model })
     }
 
+    /// Copies a shard from its source to the disk. Blocks.
+    pub fn store_source_shard(&self, model: ContentHash, key: ShardKey) -> Result<(), StoreError> {
+        let shard = self.find_shard(model, key).ok_or(StoreError::Missing { model, key })?;
+        match Reservation::reserve_space(self, &shard) {
+            ReservationOutcome::Reserved(reservation) => self.copy_source_shard(&shard, reservation)?,
+            ReservationOutcome::OverBudget { missing_bytes } => return Err(StoreError::DiskBudget { missing_bytes }),
+            ReservationOutcome::Taken => {}
+        }
+        self.lock_index().has_file(shard.get_hash()).then_some(()).ok_or(StoreError::Missing { model, key })
+    }
+
     /// The models whose weights all come from a source that is not detached, and has delivered whatever was read.
     pub fn list_source_models(&self) -> Vec<ContentHash> {
         let index = self.lock_index();

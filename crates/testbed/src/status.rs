@@ -114,6 +114,8 @@ pub struct LocalStatus {
     #[serde(default)]
     pub cache: layerpool_types::CacheStatus,
     pub pipeline: PipelineCounters,
+    #[serde(default)]
+    pub experts: layerpool_types::ExpertCacheStatus,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -59,6 +59,26 @@ impl ByteSelection {
         self.ranges.iter().try_fold(0, append_range).is_some_and(|end| end <= self.total_bytes)
     }
 
+    /// The parts that have the bytes `selected`, which counts only selected bytes.
+    pub fn select_ranges(&self, selected: Range<u64>) -> Vec<StridedRange> {
+        let (mut parts, mut position, mut range_start) = (Vec::new(), selected.start, 0);
+        for range in &self.ranges {
+            let range_end = range_start + range.run_count * range.run_bytes;
+            while position < range_end.min(selected.end) {
+                let (run, skipped_bytes) =
+                    ((position - range_start) / range.run_bytes, (position - range_start) % range.run_bytes);
+                let byte_count = range_end.min(selected.end) - position;
+                let run_bytes = byte_count.min(range.run_bytes - skipped_bytes);
+                let run_count = if run_bytes == range.run_bytes { byte_count / run_bytes } else { 1 };
+                let offset = range.offset + run * range.stride_bytes + skipped_bytes;
+                parts.push(StridedRange { offset, run_bytes, run_count, ..*range });
+                position += run_count * run_bytes;
+            }
+            range_start = range_end;
+        }
+        parts
+    }
+
     pub fn into_runs(self) -> impl Iterator<Item = Range<u64>> {
         self.ranges.into_iter().flat_map(|range| {
             let starts = (0..range.run_count).map(move |index| range.offset + index * range.stride_bytes);

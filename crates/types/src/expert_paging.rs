@@ -6,18 +6,19 @@ use serde::{Deserialize, Serialize};
 /// A layer always has memory for this many experts of each size: one for each pass that can run at a time.
 pub const MIN_EXPERT_SLOT_COUNT: usize = 3;
 
+/// A layer releases two ranges of memory, each of which may start and end inside a page.
+pub const EXPERT_PAGE_ROUNDING_BYTES: u64 = 4 * 4096;
+
 impl ModelProfile {
     /// The most bytes of `share` of `layer` that need no memory. The rest of its `resident_bytes` is pinned.
     pub fn count_pageable_bytes(&self, layer: u32, share: Share) -> u64 {
-        /// Two ranges of memory are released, and each may start and end inside a page.
-        const PAGE_ROUNDING_BYTES: u64 = 4 * 4096;
         let expert_bytes = self.select_layer_share(layer, share).expert_bytes;
         let mean_bytes = expert_bytes.div_ceil(self.expert_count.max(1).into());
         let experts = self.layers[layer as usize].division.experts;
         let term_bytes = experts.read_bytes.div_ceil(experts.part_count.max(1).into());
         // A member's experts have two sizes, which differ by one term.
         let slot_bytes = if share.is_whole() { mean_bytes } else { 2 * mean_bytes + term_bytes };
-        expert_bytes.saturating_sub(MIN_EXPERT_SLOT_COUNT as u64 * slot_bytes + PAGE_ROUNDING_BYTES)
+        expert_bytes.saturating_sub(MIN_EXPERT_SLOT_COUNT as u64 * slot_bytes + EXPERT_PAGE_ROUNDING_BYTES)
     }
 }
 

@@ -57,6 +57,16 @@ pub trait ShardSource: Send + Sync {
     /// Fills `buffer` from `offset` of the shard `key`. Blocks.
     fn read_shard_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> std::io::Result<()>;
 
+    /// Like `read_shard_at`, but bypasses the operating system's cache where the source can.
+    fn read_uncached_at(&self, key: ShardKey, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        self.read_shard_at(key, offset, buffer)
+    }
+
+    /// Whether a read crosses the network.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
     /// Whether a new process would find the same bytes. An open file outlives its path. Blocks.
     fn is_persistent(&self) -> bool;
 

@@ -54,6 +54,8 @@ pub(super) struct Demand {
     pub is_displaced: bool,
     /// The drafter drafts for a serving chain, and a leader, reachable from here or not, could assign that to another.
     pub expects_link: bool,
+    /// The chain is pending while intact ones serve its deployment, so nobody gains if it starts with empty caches.
+    pub awaits_full_caches: bool,
 }
 
 pub(super) fn list_assignments(view: &ControlView, node: NodeId) -> Vec<(Assignment, Demand)> {
@@ -66,9 +68,12 @@ pub(super) fn list_assignments(view: &ControlView, node: NodeId) -> Vec<(Assignm
                 && own.chain.stages[0].node == node
                 && workload.is_some_and(|workload| workload.context_tokens == own.chain.context_tokens)
                 && deployment.chains.iter().all(|each| each.phase == ChainPhase::Draining);
+            let mut active = deployment.chains.iter().filter(|each| each.phase == ChainPhase::Active).peekable();
+            let awaits_full_caches =
+                own.phase == ChainPhase::Pending && active.peek().is_some() && active.all(|each| !each.is_broken);
             assignments.push((
                 Assignment::new(TaskId::Chain(own.id), own.chain.clone(), profile, node),
-                Demand { deployment_index, phase: own.phase, is_displaced, expects_link: false },
+                Demand { deployment_index, phase: own.phase, is_displaced, expects_link: false, awaits_full_caches },
             ));
         }
     }
@@ -86,6 +91,12 @@ fn find_drafter_assignment(view: &ControlView, node: NodeId) -> Option<(Assignme
     let expects_link = view.missing_voters.is_empty() && serving.any(|each| drafter.chains.contains(&each.id));
     Some((
         Assignment::new(TaskId::Drafter, chain.into(), Some(draft.profile.clone()), node),
-        Demand { deployment_index: usize::MAX, phase: ChainPhase::Pending, is_displaced: false, expects_link },
+        Demand {
+            deployment_index: usize::MAX,
+            phase: ChainPhase::Pending,
+            is_displaced: false,
+            expects_link,
+            awaits_full_caches: true,
+        },
     ))
 }

@@ -11,6 +11,9 @@ use std::{sync::Arc, time::Duration};
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// A drafter fails after this many checks in which a chain expected drafts, and it neither fetched nor had a link.
 const MAX_IDLE_CHECK_COUNT: u32 = 20;
+/// Stages wait this long after their pinned weights for their caches of experts, so that a quick load ends before they
+/// serve.
+const FILL_TIMEOUT: Duration = Duration::from_millis(300);
 
 type Effects = Vec<(AttemptId, Effect)>;
 
@@ -41,6 +44,8 @@ pub(super) enum State {
     Loading {
         missing_shards: ShardSet,
         is_requested: bool,
+        /// That of the latest `Event::FillProgress`.
+        unfilled_bytes: u64,
     },
     /// `phase` is the one that the stages have been given.
     Running {
@@ -161,11 +166,20 @@ impl Task {
                 self.state = State::Waiting { missing_bytes: Some(missing_bytes), is_due: false };
             }
             (State::Reserving { .. }, Event::Reserved) => {
-                self.state = State::Loading { missing_shards: self.assignment.shards.clone(), is_requested: false };
+                self.state = State::Loading {
+                    missing_shards: self.assignment.shards.clone(),
+                    is_requested: false,
+                    unfilled_bytes: 0,
+                };
             }
             (State::Loading { missing_shards, .. }, Event::ShardLoaded(key)) => {
                 assert!(missing_shards.remove(&key), "{key:?} is unassigned, or was loaded twice");
             }
+            (State::Loading { unfilled_bytes, .. }, Event::FillProgress { unfilled_bytes: byte_count }) => {
+                *unfilled_bytes = byte_count;
+            }
+            // `Effect::Start` has overtaken it.
+            (State::Running { .. }, Event::FillProgress { .. }) => {}
             (State::Running { has_started, .. }, Event::StagesChanged(report)) => {
                 (*has_started, self.report) = (true, report);
             }
@@ -253,21 +267,29 @@ impl Task {
                 self.state = State::Reserving { missing_bytes, is_due: false };
                 Some(Effect::Reserve { budget_bytes })
             }
-            State::Loading { missing_shards, is_requested } => {
+            State::Loading { missing_shards, is_requested, unfilled_bytes } => {
                 let profile = self.assignment.profile.as_ref().expect("`Event::Fetched` has a profile");
                 let [total_bytes, missing_bytes] = [&self.assignment.shards, missing_shards].map(|keys| {
                     keys.iter()
                         .map(|&key| get_share_disk_bytes(profile, key, self.assignment.get_share(key)))
                         .sum::<u64>()
                 });
-                self.report = ChainReport::Loading { done_bytes: total_bytes - missing_bytes, total_bytes };
+                let mut done_bytes = (total_bytes - missing_bytes).saturating_sub(*unfilled_bytes);
+                if let ChainReport::Loading { done_bytes: reported_bytes, .. } = self.report {
+                    done_bytes = done_bytes.max(reported_bytes);
+                }
+                self.report = ChainReport::Loading { done_bytes, total_bytes };
                 if !std::mem::replace(is_requested, true) {
                     Some(Effect::Load)
-                } else if missing_shards.is_empty() {
+                } else if !missing_shards.is_empty() {
+                    None
+                } else if *unfilled_bytes == 0 || (is_check_due && !self.demand.awaits_full_caches) {
                     (self.state, self.idle_check_count) = (State::Running { has_started: false, phase: None }, 0);
+                    self.deadline = None;
                     effects.push((attempt, Effect::Start));
                     return self.advance_attempt(now, budget_bytes, effects);
                 } else {
+                    self.deadline.get_or_insert(now + FILL_TIMEOUT);
                     None
                 }
             }

@@ -124,6 +124,28 @@ fn stages_start_after_their_last_shard_in_any_order() {
 }
 
 #[test]
+fn stages_start_on_their_pinned_weights_unless_an_intact_chain_serves() {
+    for is_broken in [false, true] {
+        let mut view = build_view(&[(1, ChainPhase::Active), (2, ChainPhase::Pending)], &[]);
+        view.deployments[0].chains[0].is_broken = is_broken;
+        let (mut harness, id) = (Harness::new(&view), get_task_id(2));
+        harness.start_task(get_task_id(1));
+        harness.finish_fetch(id);
+        harness.send_event(id, Event::Reserved);
+        harness.send_event(id, Event::FillProgress { unfilled_bytes: 10 });
+        for key in harness.core.tasks[&id].assignment.shards.clone() {
+            assert_eq!(harness.send_event(id, Event::ShardLoaded(key)), []);
+        }
+        let ChainReport::Loading { done_bytes, total_bytes } = *harness.get_report(id) else { panic!() };
+        assert_eq!(total_bytes - done_bytes, 10);
+        let early_effects = harness.advance_by(Duration::from_secs(1));
+        let late_effects = harness.send_event(id, Event::FillProgress { unfilled_bytes: 0 });
+        let expected = vec![Effect::Start, Effect::SetPhase(ChainPhase::Pending)];
+        assert_eq!([early_effects, late_effects], if is_broken { [expected, vec![]] } else { [vec![], expected] });
+    }
+}
+
+#[test]
 fn new_chain_inherits_shards_before_the_old_one_stops_and_awaits_its_memory_silently() {
     let mut harness = Harness::new(&build_view(&[(1, ChainPhase::Active)], &[]));
     harness.start_task(get_task_id(1));

@@ -4,11 +4,11 @@ use super::feed_forward::{Assignments, ExpertRun, FeedForward, HiddenRows};
 use super::routing::{ExpertChoice, Selection, count_temporary_values, select_experts};
 use super::sums::BlockSums;
 use super::{LayerContext, LocateNext};
-use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
+use crate::{ComputePool, EngineError};
 use layerpool_kernels::{TermTarget, add_scaled};
 use layerpool_model::{ExpertConfig, ModelConfig};
 
@@ -73,7 +73,7 @@ impl RoutedExperts {
         input: &InputRows,
         sums: &mut BlockSums,
         locate_next: LocateNext,
-    ) {
+    ) -> Result<(), EngineError> {
         let (weights, row_count) = (context.weights, context.batch.get_rows().len());
         let &ModelConfig { hidden_size, residual_scale, .. } = context.config;
         let mut buffers = self.take_buffers(&mut arena, row_count);
@@ -81,7 +81,7 @@ impl RoutedExperts {
         context.pool.set_lookahead(locate_next);
         self.route_rows(context, input, &mut buffers);
         let run_count = buffers.group_by_expert(sums, residual_scale);
-        let ExpertBuffers { selections, runs, input_rows, targets, mut hidden, .. } = buffers;
+        let ExpertBuffers { selections, mut runs, input_rows, targets, mut hidden, .. } = buffers;
         if let Some(biases) = self.output_biases.map(|biases| biases.get_values(weights)) {
             sums.add_biases(context.pool, |row| {
                 selections.get_row(row).iter().map(|&Selection { expert, weight }| {
@@ -89,11 +89,26 @@ impl RoutedExperts {
                 })
             });
         }
-        if let Some((networks, hidden)) = self.networks.as_ref().zip(hidden.as_mut()) {
-            let (runs, input_rows) = (runs.get_rows(0..run_count), Some(input_rows.as_slice()));
-            let assignments = Assignments { input, runs, input_rows, targets: Some(targets.as_slice()) };
-            networks.add_terms(context.pool, weights, assignments, hidden, sums, locate_next);
+        let Some((networks, hidden)) = self.networks.as_ref().zip(hidden.as_mut()) else { return Ok(()) };
+        let (shard, runs) = (context.shard, &mut runs.as_mut_slice()[..run_count]);
+        let mut add_wave = |pool: &mut ComputePool, runs: &[ExpertRun]| {
+            // SAFETY: the networks read only the slots of `runs`. Those are leased, or the shard has no cache.
+            let get_stack_bytes = &|range| unsafe { shard.weights.get_range(range) };
+            let (input_rows, targets) = (Some(input_rows.as_slice()), Some(targets.as_slice()));
+            let assignments = Assignments { input, runs, input_rows, targets, get_stack_bytes };
+            networks.add_terms(pool, weights, assignments, hidden, sums, locate_next);
+        };
+        let Some(cache) = &shard.expert_cache else {
+            let slices = &shard.layout.slices.experts;
+            runs.iter_mut().for_each(|run| run.first_term = slices.get_stack_range(run.expert as usize).start as u32);
+            add_wave(context.pool, runs);
+            return Ok(());
+        };
+        let mut pass = cache.begin_pass(runs, row_count);
+        while let Some(wave) = pass.wait_for_wave(context.pool)? {
+            add_wave(context.pool, wave);
         }
+        Ok(())
     }
 
     fn route_rows(&self, context: &mut LayerContext, input: &InputRows, buffers: &mut ExpertBuffers) {
@@ -123,7 +138,7 @@ impl ExpertBuffers<'_> {
         let (mut run_count, mut first_assignment) = (0, 0);
         for (expert, counter) in counters.iter_mut().enumerate() {
             let assignment_count = std::mem::replace(counter, first_assignment);
-            runs[run_count] = ExpertRun { expert: expert as u32, first_assignment, assignment_count };
+            runs[run_count] = ExpertRun { expert: expert as u32, first_assignment, assignment_count, first_term: 0 };
             run_count += usize::from(assignment_count > 0);
             first_assignment += assignment_count;
         }

@@ -54,33 +54,44 @@ pub(super) struct FeedForward {
 /// The consecutive assignments (pairs of an input row and an expert) that one expert processes.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(super) struct ExpertRun {
+pub(crate) struct ExpertRun {
     pub expert: u32,
     pub first_assignment: u32,
     pub assignment_count: u32,
+    /// The index in the stacks at which the expert's terms are in memory.
+    pub first_term: u32,
 }
 
 impl ExpertRun {
+    /// The `first_term` of an expert that its pass has not leased.
+    pub const NO_SLOT: u32 = u32::MAX;
+
+    pub fn has_slot(&self) -> bool {
+        self.first_term != Self::NO_SLOT
+    }
+
     fn get_assignments(&self) -> Range<usize> {
         self.first_assignment as usize..(self.first_assignment + self.assignment_count) as usize
     }
 }
 
-/// Rounded down. `runs` are consecutive.
+/// Rounded down.
 fn count_mean_rows(runs: &[ExpertRun]) -> usize {
-    runs.last().map_or(0, |run| run.get_assignments().end / runs.len())
+    runs.iter().map(|run| run.assignment_count as usize).sum::<usize>() / runs.len().max(1)
 }
 
 /// The work of a stack of experts.
 #[derive(Clone, Copy)]
 pub(super) struct Assignments<'a> {
     pub input: &'a InputRows<'a>,
-    /// Disjoint.
+    /// Disjoint and ascending.
     pub runs: &'a [ExpertRun],
     /// The input row of each assignment. `None` if assignment `i` reads row `i`.
     pub input_rows: Option<&'a [u32]>,
     /// One for each assignment. `None` together with `input_rows`.
     pub targets: Option<&'a [TermTarget]>,
+    /// Gives a range of the shard's memory that has the matrices of one of `runs`.
+    pub get_stack_bytes: &'a (dyn Fn(Range<usize>) -> &'a [u8] + Sync),
 }
 
 /// The input of the down matrices, in the one form that they read. Each assignment has room for the widest.
@@ -170,8 +181,12 @@ impl FeedForward {
         &weights[self.gate.get_group_offset(groups.start)..self.gate.get_group_offset(groups.end)]
     }
 
-    fn join_down_terms(&self, run: &ExpertRun) -> Option<Matrix> {
-        self.down.join_terms(self.slices.get_stack_range(run.expert as usize))
+    /// The shape and the bytes of the held terms of a run's down matrix.
+    fn join_down_terms<'a>(&self, assignments: &Assignments<'a>, run: &ExpertRun) -> Option<(MatrixShape, &'a [u8])> {
+        let (first_term, term_count) =
+            (run.first_term as usize, self.slices.get_stack_range(run.expert as usize).len());
+        let Matrix { offset, shape, .. } = self.down.join_terms(first_term..first_term + term_count)?;
+        Some((shape, (assignments.get_stack_bytes)(offset..offset + shape.get_packed_bytes())))
     }
 
     /// Adds the terms of a dense network for every row.
@@ -185,9 +200,10 @@ impl FeedForward {
         locate_next: LocateNext,
     ) {
         let row_count = input.values.get_row_count();
-        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32 }];
+        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32, first_term: 0 }];
         let mut hidden = self.take_hidden(&mut arena, row_count);
-        let assignments = Assignments { input, runs, input_rows: None, targets: None };
+        let assignments =
+            Assignments { input, runs, input_rows: None, targets: None, get_stack_bytes: &|range| &weights[range] };
         self.add_terms(pool, weights, assignments, &mut hidden, sums, locate_next);
     }
 
@@ -207,16 +223,16 @@ impl FeedForward {
             TermTasks::new(&self.widest_shape, count_mean_rows(runs), runs.len(), pool.get_phase_thread_count());
         pool.set_lookahead(|share| {
             let (run_index, group) = tasks.locate_share(share)?;
-            let down = self.join_down_terms(&runs[run_index])?;
-            Some(&down.get_packed(weights, 0)[group * down.group_stride..])
+            let (shape, packed) = self.join_down_terms(&assignments, &runs[run_index])?;
+            Some(&packed[group * shape.get_group_bytes()..])
         });
         self.compute_hidden(pool, weights, assignments, hidden);
         pool.set_lookahead(locate_next);
         let hidden = &*hidden;
-        sums.add_products(pool, weights, self.slices.term_columns, &tasks, |run_index| {
-            let (run, matrix) = (&runs[run_index], self.join_down_terms(&runs[run_index])?);
-            let input = hidden.select_run(run, matrix.shape.get_column_count());
-            Some(TermProduct { matrix, input, targets: targets.map(|targets| &targets[run.get_assignments()]) })
+        sums.add_products(pool, self.slices.term_columns, &tasks, |run_index| {
+            let (run, (shape, packed)) = (&runs[run_index], self.join_down_terms(&assignments, &runs[run_index])?);
+            let input = hidden.select_run(run, shape.get_column_count());
+            Some(TermProduct { shape, packed, input, targets: targets.map(|targets| &targets[run.get_assignments()]) })
         });
     }
 
@@ -229,7 +245,7 @@ impl FeedForward {
         hidden: &mut HiddenRows,
     ) {
         let (isa, hidden, term_columns) = (pool.get_isa(), &*hidden, self.slices.term_columns);
-        let Assignments { input, runs, input_rows, .. } = assignments;
+        let Assignments { input, runs, input_rows, get_stack_bytes, .. } = assignments;
         let split = self.split_hidden_groups(runs, pool.get_phase_thread_count());
         pool.run_tasks(runs.len() * split.task_count, &move |task_index| {
             let (run, groups) = (runs[task_index / split.task_count], split.get_groups(task_index % split.task_count));
@@ -239,8 +255,11 @@ impl FeedForward {
             if columns.is_empty() {
                 return;
             }
-            let (groups, first_group) =
-                (groups.start..columns.end.div_ceil(GROUP_ROWS), terms.start * self.gate.shape.get_group_count());
+            let groups = groups.start..columns.end.div_ceil(GROUP_ROWS);
+            let [start, end] = [0, terms.len()].map(|term| {
+                self.gate.get_group_offset((run.first_term as usize + term) * self.gate.shape.get_group_count())
+            });
+            let packed = get_stack_bytes(start..end);
             // Zeroing whole tiles for one row would cost 2% of a decode step.
             let mut buffer = ArrayVec::<GroupOutputs, { 2 * TILE_BLOCKS }>::new();
             let block_count = TILE_BLOCKS.min(run.get_assignments().len() * groups.len());
@@ -261,13 +280,7 @@ impl FeedForward {
                     );
                 }
                 let products: &mut [f32] = bytemuck::cast_slice_mut(&mut buffer[..2 * tile.len() * groups.len()]);
-                self.multiply_groups(
-                    isa,
-                    weights,
-                    first_group + groups.start..first_group + groups.end,
-                    tile_input,
-                    products,
-                );
+                self.multiply_groups(isa, packed, groups.clone(), tile_input, products);
                 let (gate, up) = products.split_at_mut(products.len() / 2);
                 let first_output = terms.start * term_columns;
                 self.apply_gate(isa, weights, first_output + columns.start..first_output + columns.end, gate, up);
@@ -278,25 +291,25 @@ impl FeedForward {
     }
 
     /// Writes the rows of gate outputs to the first half of `products`, and those of up outputs to the second.
-    /// `groups` counts through the whole stack.
-    fn multiply_groups(
-        &self,
-        isa: Isa,
-        weights: &[u8],
-        groups: Range<usize>,
-        input: MatrixInput,
-        products: &mut [f32],
-    ) {
+    /// `packed` has the alternating gate and up groups of one expert, through which `groups` counts.
+    fn multiply_groups(&self, isa: Isa, packed: &[u8], groups: Range<usize>, input: MatrixInput, products: &mut [f32]) {
         let (row_stride, up_offset) = (groups.len() * GROUP_ROWS, products.len() / 2);
         if let Some(shape) = &self.combined_shape {
-            let (packed, groups) = (&weights[self.gate.offset..], 2 * groups.start..2 * groups.end);
+            let groups = 2 * groups.start..2 * groups.end;
             let output = OutputRows::new(products, row_stride).separate_odd_groups(up_offset);
             return multiply_matrix(isa, shape, packed, groups, input, output);
         }
         for (index, group) in groups.enumerate() {
             for (shape, (matrix, offset)) in self.group_shapes.iter().zip([(&self.gate, 0), (&self.up, up_offset)]) {
                 let output = OutputRows::new(&mut products[offset + index * GROUP_ROWS..], row_stride);
-                multiply_matrix(isa, shape, &weights[matrix.get_group_offset(group)..], 0..1, input, output);
+                multiply_matrix(
+                    isa,
+                    shape,
+                    &packed[matrix.get_group_offset(group) - self.gate.offset..],
+                    0..1,
+                    input,
+                    output,
+                );
             }
         }
     }

@@ -22,6 +22,8 @@ mod sums;
 mod top_positions;
 pub(crate) mod window;
 
+pub(crate) use feed_forward::ExpertRun;
+
 use crate::arena::Arena;
 use crate::batch::{Batch, Span};
 use crate::kv_cache::{KvGeometry, LayerCache};
@@ -30,7 +32,7 @@ use crate::pool::Share;
 use crate::product::{InputRows, locate_share};
 use crate::rows::Rows;
 use crate::slices::OUTPUT_MATRICES;
-use crate::{Block, ComputePool, EngineError, TermSums};
+use crate::{Block, ComputePool, EngineError, LoadedShard, TermSums};
 use attention_plan::{AttentionPlan, count_partial_values};
 use compressed::CompressedAttention;
 use delta_net::DeltaNet;
@@ -48,7 +50,9 @@ use sums::{BlockSums, TermProduct, TermTasks};
 pub(crate) struct LayerContext<'a, 'b> {
     pub pool: &'a mut ComputePool,
     pub config: &'a ModelConfig,
+    /// Those of `shard`, without the routed experts.
     pub weights: &'a [u8],
+    pub shard: &'a LoadedShard,
     pub batch: &'a mut Batch<'b>,
     pub cache: LayerCache<'a>,
     pub rope: &'a RopeTables,
@@ -206,9 +210,9 @@ impl Layer {
     }
 
     /// Runs both blocks of a layer whose share is whole.
-    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
+    pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) -> Result<(), EngineError> {
         for block in Block::ALL {
-            let Some((gains, sums)) = self.sum_terms(context, arena.open_scope(), block) else { return };
+            let Some((gains, sums)) = self.sum_terms(context, arena.open_scope(), block)? else { break };
             let (isa, width) = (context.pool.get_isa(), context.config.hidden_size);
             context.pool.map_rows(gains.get_row_count(), context.batch.get_residuals(), |row, residual| {
                 add_sums(
@@ -220,16 +224,24 @@ impl Layer {
                 );
             });
         }
+        Ok(())
     }
 
     /// Writes the sums of the held terms of `block` to `outputs`, of which each segment has one.
-    pub fn compute_terms(&self, context: &mut LayerContext, arena: Arena, block: Block, outputs: &mut [&mut TermSums]) {
-        let Some((gains, sums)) = self.sum_terms(context, arena, block) else { return };
+    pub fn compute_terms(
+        &self,
+        context: &mut LayerContext,
+        arena: Arena,
+        block: Block,
+        outputs: &mut [&mut TermSums],
+    ) -> Result<(), EngineError> {
+        let Some((gains, sums)) = self.sum_terms(context, arena, block)? else { return Ok(()) };
         let values = (&sums.values, context.config.hidden_size);
         for Span { first_row, row_count, .. } in context.batch.list_spans() {
             let output = &mut outputs[context.batch.get_rows()[first_row].segment_index];
             output.store_rows(context.pool, values, [&sums.units, &gains], first_row..first_row + row_count);
         }
+        Ok(())
     }
 
     /// Returns the gains of the block's input, and its sums. `None` if the layer `only_stores`.
@@ -238,15 +250,15 @@ impl Layer {
         context: &mut LayerContext,
         mut arena: Arena<'a>,
         block: Block,
-    ) -> Option<(Rows<'a, f32>, BlockSums<'a>)> {
+    ) -> Result<Option<(Rows<'a, f32>, BlockSums<'a>)>, EngineError> {
         let mut input = self.take_input(&mut arena, context.batch.get_rows().len());
         self.prepare_input(context, arena.open_scope(), block, &mut input);
         let mut sums = match block {
-            Block::Attention => self.sum_attention_terms(context, arena, &input.normalized)?,
-            Block::FeedForward => self.sum_feed_forward_terms(context, arena, &input.normalized),
+            Block::Attention => self.sum_attention_terms(context, arena, &input.normalized),
+            Block::FeedForward => Some(self.sum_feed_forward_terms(context, arena, &input.normalized)?),
         };
-        sums.record_invalid_rows();
-        Some((input.gains, sums))
+        sums.iter_mut().for_each(BlockSums::record_invalid_rows);
+        Ok(sums.map(|sums| (input.gains, sums)))
     }
 
     fn prepare_input(&self, context: &mut LayerContext, arena: Arena, block: Block, input: &mut BlockInput) {
@@ -290,8 +302,13 @@ impl Layer {
             attended.quantize_rows(context.pool);
             context.pool.set_lookahead(|share| [locate_output(share)[1]]);
             let tasks = TermTasks::new(&matrix.shape, row_count, 1, context.pool.get_phase_thread_count());
-            sums.add_products(context.pool, weights, self.attention_term_columns, &tasks, |_| {
-                Some(TermProduct { matrix, input: attended.select_all(), targets: None })
+            sums.add_products(context.pool, self.attention_term_columns, &tasks, |_| {
+                Some(TermProduct {
+                    shape: matrix.shape,
+                    packed: matrix.get_packed(weights, 0),
+                    input: attended.select_all(),
+                    targets: None,
+                })
             });
         }
         Some(sums)
@@ -302,7 +319,7 @@ impl Layer {
         context: &mut LayerContext,
         mut arena: Arena<'a>,
         input: &InputRows,
-    ) -> BlockSums<'a> {
+    ) -> Result<BlockSums<'a>, EngineError> {
         let (isa, weights) = (context.pool.get_isa(), context.weights);
         let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
@@ -315,8 +332,8 @@ impl Layer {
             dense.add_dense_terms(context.pool, weights, arena.open_scope(), input, &mut sums, locate_next);
         }
         if let Some(experts) = &self.experts {
-            experts.add_terms(context, arena, input, &mut sums, locate_next);
+            experts.add_terms(context, arena, input, &mut sums, locate_next)?;
         }
-        sums
+        Ok(sums)
     }
 }

@@ -3,7 +3,6 @@
 use super::LayerContext;
 use crate::ComputePool;
 use crate::arena::Arena;
-use crate::layout::Matrix;
 use crate::pool::{Share, divide_range};
 use crate::product::{TaskSplit, round_group_limit};
 use crate::profile::MAX_BATCH_ROWS;
@@ -70,7 +69,8 @@ pub(super) struct BlockSums<'a> {
 
 /// The held terms of one output or down matrix, with their input rows.
 pub(super) struct TermProduct<'a> {
-    pub matrix: Matrix,
+    pub shape: MatrixShape,
+    pub packed: &'a [u8],
     pub input: MatrixInput<'a>,
     /// `None` if the product has all rows in order, with the weights of `start_block`.
     pub targets: Option<&'a [TermTarget]>,
@@ -170,7 +170,6 @@ impl<'a> BlockSums<'a> {
     pub fn add_products<'b>(
         &mut self,
         pool: &mut ComputePool,
-        weights: &[u8],
         term_columns: usize,
         tasks: &TermTasks,
         get_product: impl Fn(usize) -> Option<TermProduct<'b>> + Sync,
@@ -180,13 +179,13 @@ impl<'a> BlockSums<'a> {
             .then_some([const { CachePadded::new([const { Mutex::new(()) }; LOCKS_PER_PANEL]) }; LOCK_PANEL_COUNT]);
         pool.run_tasks(tasks.product_count * tasks.split.task_count, &|task_index| {
             let (panel, product, task) = tasks.locate_task(task_index);
-            let Some(TermProduct { matrix, input, targets }) = get_product(product) else { return };
+            let Some(TermProduct { shape, packed, input, targets }) = get_product(product) else { return };
             let targets = targets.unwrap_or(row_targets.as_slice());
             let _guard = locks.as_ref().map(|locks| locks[panel % LOCK_PANEL_COUNT][task % LOCKS_PER_PANEL].lock());
             // SAFETY: the sums are borrowed exclusively, and any other task with these groups needs the same lock.
             let sums = unsafe { values.get_sums(&invalid_rows[..values.get_row_count()]) };
             let (groups, output) = (tasks.split.get_groups(task), TermOutput { sums, targets, term_columns });
-            add_matrix_terms(isa, &matrix.shape, matrix.get_packed(weights, 0), groups, input, output);
+            add_matrix_terms(isa, &shape, packed, groups, input, output);
         });
     }
 

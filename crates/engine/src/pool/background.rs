@@ -89,7 +89,7 @@ impl ComputePool {
         }
     }
 
-    pub(super) fn is_background(&self) -> bool {
+    pub(crate) fn is_background(&self) -> bool {
         self.background.yielder.is_some()
     }
 

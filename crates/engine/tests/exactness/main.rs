@@ -1,5 +1,6 @@
 //! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
 
+mod experts;
 mod groups;
 mod shares;
 mod states;

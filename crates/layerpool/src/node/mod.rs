@@ -9,6 +9,7 @@ mod cpu_shortage;
 pub mod data_directory;
 pub mod defaults;
 mod disk_budget;
+mod disk_speed;
 mod doctor;
 mod draft_status;
 mod exchanges;
@@ -123,6 +124,7 @@ impl Node {
             has_model_request,
             storage: StorageFacts { is_opening_source: true, ..StorageFacts::default() },
             has_unloaded_stage: true,
+            disk_read_bytes_per_second: disk_speed::measure_disk_rate(&path, budget_bytes),
             holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()
         };
@@ -172,6 +174,7 @@ impl Node {
         let shards = ShardSupply::start_service(context.clone(), store, exchange);
         let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), routes.router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());
+        let load_thread_count = thread_count.min(MAX_CONCURRENT_LOAD_COUNT);
         let worker = Arc::new(Worker {
             context: context.clone(),
             shards: shards.clone(),
@@ -180,7 +183,8 @@ impl Node {
             limits: owner.watch_limits(),
             reports,
             isa,
-            load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
+            load_thread_count,
+            experts: worker::ExpertReads::new(load_thread_count),
         });
         tokio::spawn(worker.clone().run_core());
         tokio::spawn(worker.clone().publish_load_state());
@@ -198,6 +202,7 @@ impl Node {
                 page_cache: page_cache.clone(),
                 progress,
                 host: host.clone(),
+                ledger: worker.ledger.clone(),
             },
             plan_commands: PlanCommands::new(
                 context.clone(),

@@ -87,7 +87,7 @@ impl SpeedMonitor {
             }
             let budget_bytes = wait_until_idle(&worker).await.budget_bytes;
             let guard = worker.ledger.lock_free_memory(budget_bytes).await;
-            let shards: Vec<_> = guard.shards.iter().filter_map(|shard| shard.weights.try_lock()?.clone()).collect();
+            let shards: Vec<_> = guard.shards.iter().filter_map(|shard| shard.find_weights()).collect();
             let free_bytes = guard.free_bytes;
             let result = self.compute.run_task(move |pool| measure_speed(pool, free_bytes, &shards)).await;
             drop(guard);

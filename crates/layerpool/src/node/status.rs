@@ -31,6 +31,7 @@ pub struct StatusBuilder {
     pub page_cache: Arc<PageCache>,
     pub progress: Arc<LoadProgress>,
     pub host: Arc<StageHost>,
+    pub ledger: Arc<super::ledger::MemoryLedger>,
 }
 
 impl StatusBuilder {
@@ -130,6 +131,7 @@ impl StatusBuilder {
                 progress: self.shards.get_source_progress(),
                 cache: self.page_cache.pages.get_status(),
                 pipeline: self.host.get_counters(),
+                experts: self.ledger.get_expert_cache_status(),
                 pause_end_unix_seconds: owner.get_pause_end(),
                 handover_error: owner.get_handover_error(),
             },

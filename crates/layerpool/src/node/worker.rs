@@ -1,7 +1,10 @@
 //! Drives `WorkerCore`, which makes this node run exactly its part of the committed state.
 
 mod attempt;
+mod loading;
 mod stages;
+
+pub use loading::ExpertReads;
 
 use super::{
     context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits, stall::wait_for_stall_state,
@@ -31,6 +34,7 @@ pub struct Worker {
     pub reports: watch::Sender<WorkerReport>,
     pub isa: Isa,
     pub load_thread_count: usize,
+    pub experts: ExpertReads,
 }
 
 impl Worker {

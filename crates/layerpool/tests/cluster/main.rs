@@ -5,6 +5,7 @@ mod access;
 mod architectures;
 mod disks;
 mod drafts;
+mod experts;
 mod groups;
 mod model_sources;
 mod operations;

@@ -1,6 +1,7 @@
 //! Stores that exchange shards over loopback connections.
 
 mod copies;
+mod ranges;
 mod slices;
 
 use futures::future::join_all;

@@ -5,7 +5,7 @@ use layerpool_store::SliceRequest;
 use layerpool_types::{ByteSelection, Share};
 
 /// A part that every member has, rows of which each has some, and then 100 rows of which each has some columns.
-fn select_bytes(share: Share) -> ByteSelection {
+pub fn select_bytes(share: Share) -> ByteSelection {
     let mut selection = ByteSelection::default();
     for (row_count, row_bytes, share) in [(1, 1000, Share::WHOLE), (1, 59_000, share), (100, 400, share)] {
         let columns = share.select_range(row_bytes);
@@ -14,12 +14,12 @@ fn select_bytes(share: Share) -> ByteSelection {
     selection
 }
 
-fn list_shares() -> Vec<Share> {
+pub fn list_shares() -> Vec<Share> {
     Share::divide_whole(&[2.0, 5.0, 3.0])
 }
 
 impl Node {
-    async fn fetch_slices(&self, model: &TestModel, member_index: usize, layers: &[u32]) -> Result<(), StoreError> {
+    pub async fn fetch_slices(&self, model: &TestModel, member_index: usize, layers: &[u32]) -> Result<(), StoreError> {
         let (share, selections) =
             (list_shares()[member_index], Vec::from_iter(list_shares().into_iter().map(select_bytes)));
         let create_request = |key| SliceRequest { key, share, selections: selections.clone(), member_index };

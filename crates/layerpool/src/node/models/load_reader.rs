@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 const PIECE_BYTES: u64 = 256 << 10;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-struct LoadReader {
+pub struct LoadReader {
     /// An empty piece follows the last one.
     pieces: Receiver<io::Result<Vec<u8>>>,
     piece: Cursor<Vec<u8>>,
@@ -34,7 +34,7 @@ impl ShardSupply {
 }
 
 impl LoadReader {
-    fn start_thread<R: Read>(
+    pub fn start_thread<R: Read>(
         open_reader: impl FnOnce() -> io::Result<R> + Send + 'static,
         cancellation: CancellationToken,
     ) -> io::Result<Self> {

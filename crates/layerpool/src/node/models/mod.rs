@@ -22,6 +22,7 @@ mod supply;
 
 pub use damage::list_damaged_models;
 pub use download::convert_progress;
+pub use load_reader::LoadReader;
 pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source, refuse_embedding_model};
 pub use selection::{ModelSettings, UnfinishedStart};
 pub use supply::OpenedModel;

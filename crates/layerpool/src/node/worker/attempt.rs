@@ -2,6 +2,7 @@
 
 use super::{
     Worker,
+    loading::check_expert_caches,
     stages::{serve_drafts, serve_embeddings, serve_stages},
 };
 use crate::node::models::slices::list_required_parts;
@@ -12,17 +13,18 @@ use crate::node::{
 use anyhow::{Context, bail};
 use futures::{StreamExt, TryStreamExt};
 use layerpool_control::worker::{Assignment, AttemptId, Effect, Event, TaskId};
-use layerpool_engine::{
-    EngineError, LoadedShard, StageModel, TextEncoder, build_profile, load_selected_bytes, select_share_bytes,
-};
+use layerpool_engine::{EngineError, LoadedShard, StageModel, TextEncoder, build_profile, select_share_bytes};
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{LoadedEncoder, StageResources};
 use layerpool_planner::{MemoryCheck, check_chain, compute_vocabulary_bytes, get_share_resident_bytes};
 use layerpool_store::Priority;
-use layerpool_types::{DraftReplay, ModelProfile, Stage};
-use std::{convert::Infallible, io, sync::Arc};
+use layerpool_types::{DraftReplay, ExpertCacheStatus, ModelProfile, ShardKey, Stage};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
+
+const FILL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const SIZE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) type Effects = mpsc::UnboundedReceiver<Effect>;
 
@@ -75,13 +77,9 @@ impl Attempt {
         assignment: Arc<Assignment>,
         inherits_shards: bool,
     ) -> Self {
-        let inherited_shards = match inherits_shards {
-            true => worker.ledger.find_resident_shards(
-                assignment.chain.model,
-                worker.context.list_own_shares(&assignment.chain).into_iter(),
-            ),
-            false => Vec::new(),
-        };
+        let parts = inherits_shards.then(|| list_parts(&worker, &assignment, assignment.profile.as_deref()));
+        let find_shard = |part| worker.ledger.find_resident_shard(assignment.chain.model, &part);
+        let inherited_shards = parts.into_iter().flatten().filter_map(find_shard).collect();
         Self { worker, events: EventSender(id, events), assignment, inherited_shards, memory: None }
     }
 
@@ -105,10 +103,19 @@ impl Attempt {
         let (planned_profile, mut shards) =
             (self.assignment.profile.clone().unwrap_or(model.profile.clone()), Vec::new());
         loop {
-            match receive_effect(effects).await? {
+            let effect = tokio::select! {
+                result = receive_effect(effects) => result?,
+                Err(error) = self.report_fill(), if !shards.is_empty() => return Err(error),
+            };
+            match effect {
                 Effect::Reserve { budget_bytes } => self.reserve_memory(&planned_profile, budget_bytes).await,
                 Effect::Load => shards = self.load_shards(&model.header).await?,
-                Effect::Start => return self.start_serving(&model, shards, effects).await,
+                Effect::Start => {
+                    return tokio::select! {
+                        result = self.start_serving(&model, shards, effects) => result,
+                        result = self.maintain_caches() => result,
+                    };
+                }
                 // The fetch has overtaken it.
                 Effect::CheckPaths => {}
                 effect => bail!("the worker has sent {effect:?} before `Start`"),
@@ -135,6 +142,14 @@ impl Attempt {
             |done_bytes, total_bytes| self.events.send_event(Event::FetchProgress { done_bytes, total_bytes });
         let (keys, slices) = list_required_parts(&header, chain, self.worker.context.get_id());
         supply.exchange.fetch_parts(chain.model, (&keys, &slices), priority, report_progress).await?;
+        let parts = list_parts(&self.worker, &self.assignment, Some(&profile));
+        for ShardPart { key, share, .. } in parts.into_iter().filter(|part| part.on_disk_bytes > 0) {
+            // An expert never comes from a hub during a token.
+            let (store, model) = (supply.store.clone(), chain.model);
+            if store.open_share_ranges(model, key, (share, select_share_bytes(&header, key, share)))?.is_remote() {
+                tokio::task::spawn_blocking(move || store.store_source_shard(model, key)).await??;
+            }
+        }
         Ok(FetchedModel { header, profile: profile.into(), metadata, draft_replay })
     }
 
@@ -156,9 +171,7 @@ impl Attempt {
             stage_bytes.total_bytes += stage.memory.cache_bytes + stage.memory.scratch_bytes;
             stage_bytes.vocabulary_bytes += compute_vocabulary_bytes(profile, chain, stage);
         }
-        let build_part =
-            |(key, share)| ShardPart { key, share, resident_bytes: get_share_resident_bytes(profile, key, share) };
-        let parts = Vec::from_iter(self.worker.context.list_own_shares(chain).into_iter().map(build_part));
+        let parts = list_parts(&self.worker, &self.assignment, Some(profile));
         match self.worker.ledger.try_reserve(budget_bytes, chain.model, &parts, stage_bytes).await {
             Ok(reservation) => {
                 self.events.send_event(Event::Reserved);
@@ -170,32 +183,63 @@ impl Attempt {
         }
     }
 
-    /// Reads those shards of the reservation that are not in memory yet.
+    /// Reads the pinned weights of those shards of the reservation that are not in memory yet.
     async fn load_shards(&self, header: &Arc<ModelHeader>) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
         let (memory, model) = (self.get_memory()?, self.assignment.chain.model);
         let cancellation = CancellationToken::new();
         let _cancellation_guard = cancellation.drop_guard_ref();
         let load_resident = |index: usize| {
             let (worker, header, memory) = (self.worker.clone(), header.clone(), memory.clone());
-            let cancellation = cancellation.clone();
+            let (cancellation, may_page) = (cancellation.clone(), self.assignment.id != TaskId::Drafter);
             run_at_lowest_priority(move || {
-                let shard = &memory.reservation.shards[index];
-                let mut weights = shard.weights.lock();
-                if weights.is_none() {
-                    let part = (shard.share, select_share_bytes(&header, shard.key, shard.share));
-                    let mut reader = worker.shards.open_shard_for_load(model, shard.key, part, cancellation)?;
-                    *weights =
-                        Some(Arc::new(load_selected_bytes(&header, shard.key, shard.share, worker.isa, &mut reader)?));
-                }
-                weights.clone().context("the shard was loaded")
+                worker.load_shard((model, &header), &memory.reservation.shards[index], may_page, cancellation)
             })
+        };
+        let report_shard = |shard: &Arc<LoadedShard>| {
+            let caches = memory.reservation.shards.iter().filter_map(|shard| shard.get_expert_cache());
+            self.report_unfilled_bytes(caches.map(|cache| cache.get_status()).sum());
+            self.events.send_event(Event::ShardLoaded(shard.get_key()));
         };
         futures::stream::iter(0..memory.reservation.shards.len())
             .map(load_resident)
             .buffer_unordered(self.worker.load_thread_count)
-            .inspect_ok(|shard| self.events.send_event(Event::ShardLoaded(shard.get_key())))
+            .inspect_ok(report_shard)
             .try_collect()
             .await
+    }
+
+    fn report_unfilled_bytes(&self, status: ExpertCacheStatus) {
+        self.events.send_event(Event::FillProgress { unfilled_bytes: status.capacity_bytes - status.resident_bytes });
+    }
+
+    /// Ends with the failure of a cache of experts.
+    async fn report_fill(&self) -> anyhow::Result<Infallible> {
+        let (memory, mut changes) = (self.get_memory()?, self.worker.experts.watch_changes());
+        loop {
+            self.report_unfilled_bytes(check_expert_caches(&memory.reservation.shards)?);
+            _ = tokio::time::timeout(FILL_REPORT_INTERVAL, changes.changed()).await;
+        }
+    }
+
+    /// Ends with the failure of a cache of experts.
+    async fn maintain_caches(&self) -> anyhow::Result<Infallible> {
+        let (Worker { context, experts, ledger, limits, .. }, memory) = (&*self.worker, self.get_memory()?);
+        let (mut changes, reservation) = (experts.watch_changes(), &memory.reservation);
+        while check_expert_caches(&reservation.shards)?.layer_count > 0 {
+            tokio::select! {
+                result = changes.changed() => result?,
+                () = context.transport.get_clock().sleep_until_tick(SIZE_CHECK_INTERVAL) => {}
+            }
+            let budget_bytes = limits.borrow().budget_bytes;
+            ledger.restore_cache_sizes(budget_bytes, reservation).await;
+        }
+        std::future::pending().await
+    }
+
+    /// How long this attempt's layers have waited for experts.
+    pub fn measure_expert_wait(&self) -> Duration {
+        let status = self.memory.as_ref().and_then(|memory| check_expert_caches(&memory.reservation.shards).ok());
+        Duration::from_nanos(status.unwrap_or_default().wait_nanoseconds)
     }
 
     async fn start_serving(
@@ -251,6 +295,21 @@ impl Attempt {
     fn get_memory(&self) -> anyhow::Result<Arc<HeldMemory>> {
         self.memory.clone().context("the worker has reserved no memory")
     }
+}
+
+/// The shards that this node loads for `assignment`. Without `profile`, only their keys and shares are valid.
+fn list_parts(worker: &Worker, assignment: &Assignment, profile: Option<&ModelProfile>) -> Vec<ShardPart> {
+    let build_part = |(key, share)| {
+        let stages = worker.context.list_own_stages(&assignment.chain);
+        let stages =
+            stages.filter(|(_, stage)| matches!(key, ShardKey::Layer(layer) if stage.get_layers().contains(&layer)));
+        let (resident_bytes, on_disk_bytes) = profile.map_or((0, 0), |profile| {
+            let on_disk_bytes = stages.map(|(_, stage)| stage.count_on_disk_bytes(profile, key)).max();
+            (get_share_resident_bytes(profile, key, share), on_disk_bytes.unwrap_or(0))
+        });
+        ShardPart { key, share, resident_bytes, on_disk_bytes }
+    };
+    worker.context.list_own_shares(&assignment.chain).into_iter().map(build_part).collect()
 }
 
 pub(super) async fn receive_effect(effects: &mut Effects) -> anyhow::Result<Effect> {

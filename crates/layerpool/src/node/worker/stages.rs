@@ -27,6 +27,7 @@ pub(super) async fn serve_stages(
     let mut views = context.control.watch_view();
     let mut speed_ticks = context.transport.get_clock().create_interval(SPEED_SAMPLE_INTERVAL);
     let (mut load, mut speed_percent, mut sent_report) = (ChainUsage::default(), None, None);
+    let mut expert_wait = attempt.measure_expert_wait();
     views.mark_changed();
     loop {
         tokio::select! {
@@ -43,6 +44,10 @@ pub(super) async fn serve_stages(
             }
             _ = speed_ticks.tick() => {
                 (speed_percent, load) = (sample_speed(attempt, profile, stages), stages[0].1.watch_status().borrow().load);
+                // The planned speed is that of computation, so time on the disk would look like a slow processor.
+                if std::mem::replace(&mut expert_wait, attempt.measure_expert_wait()) != expert_wait {
+                    speed_percent = None;
+                }
             }
             (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
             (result, ..) = select_all(faults.iter_mut().map(|(_, fault)| fault.changed().boxed())) => result?,
