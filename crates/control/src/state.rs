@@ -9,7 +9,8 @@ use layerpool_membership::Beacon;
 use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
 use layerpool_types::{
-    ChainId, ContentHash, DeploymentId, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet, SharedPromptRecord,
+    ChainId, ContentHash, DeploymentId, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardKey, ShardSet, Share,
+    ShareSet, SharedPromptRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -200,6 +201,8 @@ define_state! {
     /// Every node that was ever admitted.
     nodes: NodeId => NodeRecord,
     backups: NodeId => ShardSet,
+    #[serde(default)]
+    backup_slices: NodeId => ShareSet,
     drafters: NodeId => DrafterAssignment,
     /// By `AddedModel::compute_key`.
     added_models: ContentHash => AddedModel,
@@ -263,6 +266,13 @@ impl State {
 
     pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.failed_paths.get_row(&()).into_iter().flat_map(|paths| paths.iter().copied())
+    }
+
+    /// The whole shards and the slices that `node` should copy in the background.
+    pub fn list_backup_parts(&self, node: &NodeId) -> impl Iterator<Item = (ShardKey, Share)> {
+        let shards =
+            self.backups.get_row(node).into_iter().flat_map(|keys| keys.iter()).map(|&key| (key, Share::WHOLE));
+        shards.chain(self.backup_slices.get_row(node).into_iter().flat_map(|slices| slices.iter().copied()))
     }
 
     pub fn update_summary(&mut self, change: impl FnOnce(&mut Summary)) {

@@ -119,6 +119,14 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
         }
     }
 
+    /// Changes only the rows that differ from `rows`.
+    pub fn replace_rows(&mut self, rows: BTreeMap<K, V>) {
+        for key in Vec::from_iter(self.rows.keys().copied().filter(|key| !rows.contains_key(key))) {
+            self.remove_row(&key);
+        }
+        rows.into_iter().for_each(|(key, value)| self.insert_row(key, value));
+    }
+
     /// Keeps the indices of the changes. A row for which `convert` returns `None` is omitted.
     pub fn convert_rows<L: Ord, W>(&self, convert: impl Fn(K, &V) -> Option<(L, W)>) -> Table<L, W> {
         let rows = self.rows.iter().filter_map(|(key, row)| {

@@ -9,7 +9,7 @@ use crate::{
 use layerpool_planner::Workload;
 use layerpool_types::{
     Chain, ChainId, ChainPhase, ContentHash, DeploymentId, DrafterAssignment, LinkEstimate, ModelKey, ModelNameHash,
-    NodeId, ShardSet,
+    NodeId, ShardSet, ShareSet,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -80,6 +80,8 @@ pub struct ControlView {
     pub backup_shards: ShardSet,
     /// The same for every node.
     pub backups: BTreeMap<NodeId, Arc<ShardSet>>,
+    /// The slices that each node should copy for its standbys.
+    pub backup_slices: BTreeMap<NodeId, Arc<ShareSet>>,
     /// Pairs of live nodes that cannot exchange the model's traffic.
     pub failed_paths: Vec<(NodeId, NodeId)>,
     /// The most recent plans, oldest first.
@@ -326,6 +328,7 @@ pub(crate) fn build_view(
         slowdowns: pool_summary.slowdowns.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
+        backup_slices: state.backup_slices.iter_rows().map(|(node, slices)| (node, slices.clone())).collect(),
         backups: state.backups.iter_rows().map(|(node, shards)| (node, shards.clone())).collect(),
         failed_paths: state.list_failed_paths().collect(),
         plans,

@@ -1,23 +1,47 @@
 //! Which shards each node keeps on disk beyond those of its own stages.
 
 use crate::{
-    ChainLayout, CurrentChain, Inputs, PolicyState,
+    ChainLayout, CurrentChain, Inputs, PolicyState, Pool,
     context::Context,
-    get_shard_disk_bytes,
+    get_shard_disk_bytes, get_share_disk_bytes,
     standby::{list_losses, list_usable_standbys, list_wireless_spares},
-    sum_shard_disk_bytes,
 };
-use layerpool_types::{Availability, Chain, NodeId, ShardKey, ShardSet, Stage};
+use layerpool_types::{Availability, Chain, NodeId, ShardKey, ShardSet, Share, ShareSet, Stage};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A node is well connected if its link has at least this fraction of the slowest rate among the members that stay.
 const WELL_CONNECTED_FRACTION: f64 = 0.5;
 
-/// The shards that each node should fetch in the background: first a second copy of every shard, which replica chains
+/// What each node should fetch in the background.
+#[derive(Debug, Default, PartialEq)]
+pub struct Backups {
+    pub shards: BTreeMap<NodeId, ShardSet>,
+    /// For the members of standbys, which would otherwise read whole shards to load their shares.
+    pub slices: BTreeMap<NodeId, ShareSet>,
+}
+
+impl Backups {
+    fn has_share(&self, id: NodeId, key: ShardKey, share: Share) -> bool {
+        self.shards.get(&id).is_some_and(|keys| keys.contains(&key))
+            || self.slices.get(&id).is_some_and(|slices| slices.contains(&(key, share)))
+    }
+}
+
+impl Pool {
+    /// Gives each node its copies, as if it had fetched them.
+    pub fn add_backups(&mut self, backups: &Backups) {
+        for (id, node) in &mut self.nodes {
+            node.shards.extend(backups.shards.get(id).into_iter().flatten());
+            node.slices.extend(backups.slices.get(id).into_iter().flatten());
+        }
+    }
+}
+
+/// First a second copy of every shard, which replica chains
 /// are for each other, and then the shards of the best standby for each loss.
-pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
+pub fn assign_backups(inputs: Inputs) -> Backups {
     if inputs.chains.iter().any(|current| !inputs.workload.owns_chain(&current.chain)) {
-        return BTreeMap::new();
+        return Backups::default();
     }
     // A stage announces its shards only some time after it has loaded them.
     let pool = inputs.pool.include_chain_shards(inputs.chains);
@@ -34,7 +58,7 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
     let receivers =
         inputs.pool.nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
     let free_bytes = receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
-    let mut assignment = Assignment { context: &context, free_bytes, backups: BTreeMap::new() };
+    let mut assignment = Assignment { context: &context, free_bytes, backups: Backups::default() };
     if let [current] = inputs.chains {
         assignment.add_second_copies(&current.chain, &standbys);
     }
@@ -46,18 +70,18 @@ struct Assignment<'a> {
     context: &'a Context<'a>,
     /// Of each node that accepts copies.
     free_bytes: BTreeMap<NodeId, u64>,
-    backups: BTreeMap<NodeId, ShardSet>,
+    backups: Backups,
 }
 
 impl Assignment<'_> {
-    /// The shards from which the nodes of `standby` would load a share that they do not store for a current chain.
-    fn list_new_holdings(&self, standby: &ChainLayout) -> Vec<(NodeId, ShardKey)> {
+    /// The shares of `standby` that its nodes do not store for a current chain.
+    fn list_new_holdings(&self, standby: &ChainLayout) -> Vec<(NodeId, ShardKey, Share)> {
         let context = self.context;
         let parts = standby.stages.iter().flat_map(|stage| {
             stage.list_shard_shares(context.layer_count as u32).map(|(key, share)| (stage.node, key, share))
         });
         let is_stored = |&(id, key, share): &_| context.is_pinned(id, key) || context.is_share_assigned(id, key, share);
-        parts.filter(|part| !is_stored(part)).map(|(id, key, _)| (id, key)).collect()
+        parts.filter(|part| !is_stored(part)).collect()
     }
 
     /// A copy goes to a node that has the shard in one of `standbys`. Well connected nodes come first, since the others
@@ -79,36 +103,43 @@ impl Assignment<'_> {
         for &(member, (key, share)) in first_copies.chain(second_copies) {
             let byte_count = get_shard_disk_bytes(&context.workload.profile, key);
             let get_preference = |id: &NodeId| {
-                let backup_count = self.backups.get(id).map_or(0, ShardSet::len);
+                let backup_count = self.backups.shards.get(id).map_or(0, ShardSet::len);
                 let is_holder = nodes[id].shards.contains(&key);
-                (get_rate(id) >= min_rate, successors.contains(&(*id, key)), is_holder, std::cmp::Reverse(backup_count))
+                (
+                    get_rate(id) >= min_rate,
+                    successors.contains(&(*id, key, Share::WHOLE)),
+                    is_holder,
+                    std::cmp::Reverse(backup_count),
+                )
             };
-            let has_copy = |id: &NodeId| {
-                *id == member && share.is_whole() || self.backups.get(id).is_some_and(|keys| keys.contains(&key))
-            };
+            let has_copy =
+                |id: &NodeId| *id == member && share.is_whole() || self.backups.has_share(*id, key, Share::WHOLE);
             let with_room = self.free_bytes.iter_mut().filter(|(id, free)| !has_copy(id) && **free >= byte_count);
             if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
                 *free -= byte_count;
-                self.backups.entry(id).or_default().insert(key);
+                self.backups.shards.entry(id).or_default().insert(key);
             }
         }
     }
 
     /// Adds the shards of `standby` if all of them fit, since a part avoids no wait for a transfer.
     fn add_standby(&mut self, standby: &ChainLayout) {
-        let mut missing = BTreeMap::<NodeId, ShardSet>::new();
-        for (id, key) in self.list_new_holdings(standby) {
-            if self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
-                missing.entry(id).or_default().insert(key);
-            }
+        let (mut missing, mut remainders) = (self.list_new_holdings(standby), BTreeMap::new());
+        missing.retain(|&(id, key, share)| !self.backups.has_share(id, key, share));
+        for (id, key, share) in &mut missing {
+            // A node fetches no slice of a shard that it has.
+            *share = if self.context.pool.nodes[id].shards.contains(key) { Share::WHOLE } else { *share };
+            let byte_count = get_share_disk_bytes(&self.context.workload.profile, *key, *share);
+            let free_bytes = remainders.get(id).or(self.free_bytes.get(id));
+            let Some(remainder) = free_bytes.and_then(|free: &u64| free.checked_sub(byte_count)) else { return };
+            remainders.insert(*id, remainder);
         }
-        let compute_remainder = |(id, keys): (&NodeId, &ShardSet)| {
-            let byte_count = sum_shard_disk_bytes(&self.context.workload.profile, keys.iter().copied());
-            Some((*id, self.free_bytes.get(id)?.checked_sub(byte_count)?))
-        };
-        if let Some(remainders) = missing.iter().map(compute_remainder).collect::<Option<Vec<_>>>() {
-            self.free_bytes.extend(remainders);
-            missing.into_iter().for_each(|(id, keys)| self.backups.entry(id).or_default().extend(keys));
+        self.free_bytes.extend(remainders);
+        for (id, key, share) in missing {
+            match share.is_whole() {
+                true => self.backups.shards.entry(id).or_default().insert(key),
+                false => self.backups.slices.entry(id).or_default().insert((key, share)),
+            };
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use layerpool_types::{
     Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, DraftModel, LinkEstimate, ModelProfile, NodeFacts,
-    NodeId, ShardKey, ShardSet, Share, TrafficTotals,
+    NodeId, ShardKey, ShardSet, Share, ShareSet, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -74,7 +74,7 @@ pub struct PoolNode {
     /// The shards of the workload's model that the node can serve.
     pub shards: ShardSet,
     /// The shares of which it stores slices.
-    pub slices: BTreeSet<(ShardKey, Share)>,
+    pub slices: ShareSet,
     pub traffic: TrafficTotals,
 }
 

@@ -49,7 +49,7 @@ mod traffic;
 mod validation;
 
 pub use added_models::{AddedInputs, FreeCapacity, decide_added_change, place_added_model};
-pub use backup::assign_backups;
+pub use backup::{Backups, assign_backups};
 pub use context::{list_hops, list_ring_hops};
 pub use cost::predict_tokens_per_second;
 pub use decision::*;

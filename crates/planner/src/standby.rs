@@ -32,6 +32,7 @@ const MIN_TOKEN_FRACTION: f64 = 0.95;
 pub(crate) struct Loss<'a> {
     members: BTreeSet<NodeId>,
     spares: Option<&'a BTreeSet<NodeId>>,
+    chain: &'a Chain,
 }
 
 impl Loss<'_> {
@@ -39,20 +40,30 @@ impl Loss<'_> {
         self.members.contains(node) || self.spares.is_some_and(|spares| spares.contains(node))
     }
 
-    /// The first of `standbys` with the most slots among those that cover this loss.
+    /// The first of `standbys` with the most slots, and then the fewest changes to groups, among those that cover this loss.
     pub fn find_standby<'a>(&self, standbys: &'a [ChainLayout]) -> Option<&'a ChainLayout> {
         let covering = standbys.iter().filter(|layout| !list_nodes(from_ref(layout)).any(|id| self.contains_node(&id)));
-        covering.min_by_key(|layout| Reverse(layout.slot_count))
+        covering.min_by_key(|layout| self.rank_standby(layout))
+    }
+
+    /// Lower is better. It also counts the surviving members of groups that `standby` gives other layers or shares.
+    fn rank_standby(&self, standby: &ChainLayout) -> (Reverse<u32>, usize) {
+        let get_part = |stage: &Stage| (stage.node, stage.get_layers(), stage.share);
+        let members =
+            self.chain.stages.iter().filter(|stage| !stage.share.is_whole() && !self.contains_node(&stage.node));
+        let changed = members.filter(|member| standby.stages.iter().all(|stage| get_part(stage) != get_part(member)));
+        (Reverse(standby.slot_count), changed.count())
     }
 }
 
 /// The losses that `chain` needs standbys for: each member together with the wireless spares, which leave at night; all
 /// wireless nodes; and each member alone.
-pub(crate) fn list_losses<'a>(pool: &Pool, chain: &Chain, wireless_spares: &'a BTreeSet<NodeId>) -> Vec<Loss<'a>> {
+pub(crate) fn list_losses<'a>(pool: &Pool, chain: &'a Chain, wireless_spares: &'a BTreeSet<NodeId>) -> Vec<Loss<'a>> {
     let members = BTreeSet::from_iter(chain.stages.iter().map(|stage| stage.node));
-    let list_single_losses = |spares| members.iter().map(move |&member| Loss { members: [member].into(), spares });
+    let list_single_losses =
+        |spares| members.iter().map(move |&member| Loss { members: [member].into(), spares, chain });
     let wireless_members = BTreeSet::from_iter(members.iter().copied().filter(|id| is_wireless(pool, id)));
-    let wireless_loss = Some(Loss { members: wireless_members, spares: Some(wireless_spares) });
+    let wireless_loss = Some(Loss { members: wireless_members, spares: Some(wireless_spares), chain });
     list_single_losses(Some(wireless_spares))
         .chain(wireless_loss.filter(|loss| !loss.members.is_empty()))
         .chain(list_single_losses(None).filter(|_| !wireless_spares.is_empty()))
@@ -100,12 +111,15 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
         let mut standbys = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
         let listed_count = standbys.len();
         for loss in list_losses(inputs.pool, &current.chain, &wireless_spares) {
-            let covered_count = loss.find_standby(&standbys).map_or(0, |standby| standby.slot_count);
+            let covered_rank = loss.find_standby(&standbys).map(|standby| loss.rank_standby(standby));
+            let (Reverse(covered_count), changed_count) = covered_rank.unwrap_or_default();
+            // A spare that has arrived since could take a member's share alone.
+            let may_use_spare = changed_count > 0 && spares.iter().any(|host| host.can_join_group());
             // Where every standby needs wireless spares, the last slots may add the slowest of them. That choice depends
             // on noisy links, so it is made once.
-            let wired_loss = Loss { members: loss.members.clone(), spares: Some(&wireless_spares) };
+            let wired_loss = Loss { members: loss.members.clone(), spares: Some(&wireless_spares), ..loss };
             let needs_wireless_spares = loss.spares.is_none() && wired_loss.find_standby(&standbys).is_none();
-            if covered_count >= if needs_wireless_spares { 1 } else { layout.slot_count } {
+            if covered_count >= if needs_wireless_spares { 1 } else { layout.slot_count } && !may_use_spare {
                 continue;
             }
             context.lost_nodes.clone_from(&loss.members);
@@ -119,7 +133,8 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
             spares.retain(|host| use_counts.get(&host.id) < Some(&max_use_count));
             let hosts = Vec::from_iter(spares.iter().filter(|host| !loss.contains_node(&host.id)).cloned());
             // Streams can continue on a replica, so a standby with fewer slots would only postpone the full repair.
-            let min_slot_count = if inputs.chains.len() > 1 { layout.slot_count } else { covered_count + 1 };
+            let min_slot_count =
+                if inputs.chains.len() > 1 { layout.slot_count } else { layout.slot_count.min(covered_count + 1) };
             let search_hosts = |hosts| search_standby(&context, &layout, hosts, min_slot_count, needs_wireless_spares);
             let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
             let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
@@ -128,6 +143,7 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
                 let goal = RepairGoal::PrepareCopies { min_slot_count };
                 standby = choose_takeover(&context, (&layout, &standbys), (&hosts, goal), standby);
             }
+            standby.take_if(|standby| covered_rank.is_some_and(|rank| loss.rank_standby(standby) >= rank));
             list_nodes(standby.as_slice()).for_each(|id| *use_counts.entry(id).or_default() += 1);
             standbys.extend(standby);
         }

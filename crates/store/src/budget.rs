@@ -50,7 +50,7 @@ impl Store {
         let files = BTreeMap::from_iter(
             shards.filter(|shard| index.has_file(shard.get_hash())).map(|shard| (shard.get_hash(), shard)),
         );
-        let slices = index.list_pinned_slices().filter(|&hash| index.has_file(hash));
+        let slices = index.list_slice_files(&index.slice_pins).filter(|&hash| index.has_file(hash));
         let slice_bytes: u64 = BTreeSet::from_iter(slices).iter().map(|hash| index.files[hash].byte_count).sum();
         let has_weights = slice_bytes > 0 || files.values().any(|shard| shard.get_key() != ShardKey::Metadata);
         slice_bytes + files.values().filter(|_| has_weights).map(|shard| shard.get_manifest().byte_count).sum::<u64>()

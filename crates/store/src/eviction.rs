@@ -101,6 +101,12 @@ impl ShardExchange {
         backups.sort_by_cached_key(|shard| self.rank_backup(shard, requested));
         let mut is_contended = false;
         for shard in backups {
+            // A slice is no copy, so it goes before any assigned shard.
+            if self.rank_backup(&shard, requested) >= 2
+                && self.remove_selected_file(requested, find_backup_slice).await?
+            {
+                return Ok(());
+            }
             let Some(_mark) = EvictionMark::mark_shard(&self.store, shard.get_hash()) else {
                 is_contended = true;
                 continue;
@@ -116,7 +122,9 @@ impl ShardExchange {
                 return Ok(());
             }
         }
-        if self.evict_unverified_file(requested, connections, true).await? {
+        if self.remove_selected_file(requested, find_backup_slice).await?
+            || self.evict_unverified_file(requested, connections, true).await?
+        {
             return Ok(());
         }
         if !is_contended {
@@ -255,7 +263,11 @@ fn list_protected(index: &Index, requested: &[Shard]) -> BTreeSet<ContentHash> {
     let is_pinned =
         |shard: &Shard| index.pins.get(&shard.model.hash).is_some_and(|keys| keys.contains(&shard.get_key()));
     let pinned = list_current_shards(index, requested).filter(is_pinned);
-    pinned.chain(requested.iter().cloned()).map(|shard| shard.get_hash()).chain(index.list_pinned_slices()).collect()
+    pinned
+        .chain(requested.iter().cloned())
+        .map(|shard| shard.get_hash())
+        .chain(index.list_slice_files(&index.slice_pins))
+        .collect()
 }
 
 /// Whether `hash` has an unverified file that no download is replacing.
@@ -274,6 +286,7 @@ fn list_unneeded_files(index: &Index, requested: &[Shard]) -> Vec<ContentHash> {
     // A command stores the metadata before its model is selected.
     let source_keys = index.sources.values().flat_map(|source| &source.keys);
     current.extend(source_keys.filter(|(_, key)| **key == ShardKey::Metadata).map(|(hash, _)| hash));
+    current.extend(index.list_slice_files(&index.backup_slices));
     let protected = list_protected(index, requested);
     let unneeded = index.files.iter().filter(|(hash, file)| match file.state {
         FileState::Partial => !protected.contains(hash),
@@ -281,6 +294,11 @@ fn list_unneeded_files(index: &Index, requested: &[Shard]) -> Vec<ContentHash> {
         FileState::Complete => !current.contains(hash) && !protected.contains(hash),
     });
     unneeded.map(|(&hash, _)| hash).collect()
+}
+
+fn find_backup_slice(index: &Index, requested: &[Shard]) -> Option<ContentHash> {
+    let protected = list_protected(index, requested);
+    index.list_slice_files(&index.backup_slices).find(|hash| index.has_file(*hash) && !protected.contains(hash))
 }
 
 fn list_backups(index: &Index, requested: &[Shard]) -> Vec<Shard> {

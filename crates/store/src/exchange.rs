@@ -157,7 +157,7 @@ impl ShardExchange {
         };
         let total_bytes =
             shards.iter().map(|shard| shard.get_manifest().byte_count).sum::<u64>() + sum_slice_bytes(&slices);
-        slices.retain(|(shard, _)| !self.store.lock_index().has_shard(shard));
+        slices.retain(|(shard, _)| !self.store.lock_index().is_fetched(shard, priority));
         let missing_bytes: u64 = missing.iter().map(|shard| shard.get_manifest().byte_count).sum();
         let done_bytes = Arc::new(AtomicU64::new(total_bytes - missing_bytes - sum_slice_bytes(&slices)));
 
@@ -186,7 +186,7 @@ impl ShardExchange {
             downloads.spawn(create_downloader().fetch_queue(queue.clone()));
         }
         let (slice_count, slices) = (slices.len(), Arc::new(Mutex::new(slices.into_iter())));
-        for _ in 0..slice_count.min(MAX_DOWNLOAD_COUNT) {
+        for _ in 0..slice_count.min(if priority == Priority::Foreground { MAX_DOWNLOAD_COUNT } else { 1 }) {
             downloads.spawn(create_downloader().fetch_slices(slices.clone()));
         }
         loop {

@@ -1,7 +1,7 @@
 //! Fetches slices: first a manifest from a holder of the whole shard, and then the bytes.
 
 use crate::{
-    SliceRequest, StoreError,
+    Priority, SliceRequest, StoreError,
     download::{Downloader, run_unless_stalled},
     exchange::RETRY_INTERVAL,
     protocol::{IO_TIMEOUT, Request, Response, get_redirect_timeout, run_blocking},
@@ -18,12 +18,13 @@ pub(crate) type SliceQueue = Mutex<std::vec::IntoIter<(Shard, SliceRequest)>>;
 
 impl Downloader {
     pub async fn fetch_slices(mut self, queue: Arc<SliceQueue>) -> Result<(), StoreError> {
-        let (whole_shards, exchange) = (self.requested.clone(), self.exchange.clone());
+        let (whole_shards, exchange, priority) = (self.requested.clone(), self.exchange.clone(), self.priority);
         while let Some((shard, request)) = { queue.lock().next() } {
             let slice_bytes = request.get_selection().count_selected_bytes();
             let wait_for_lost_holders = async {
                 sleep(RETRY_INTERVAL).await;
-                while exchange.select_slice_holders(&shard).is_none() {
+                // A backup awaits the whole copy that the leader assigns, instead of adding another.
+                while priority == Priority::Background || exchange.select_slice_holders(&shard).is_none() {
                     sleep(RETRY_INTERVAL).await;
                 }
             };
@@ -73,11 +74,11 @@ impl Downloader {
         let message = Request::SliceManifest {
             model,
             key,
-            selections: request.selections.clone(),
+            selections: request.selections.to_vec(),
             member_index: request.member_index,
         };
         let (mut rejected, mut busy_holder) = (exchange.history.lock().list_failed_peers(), None);
-        while !exchange.store.lock_index().has_shard(&shard) {
+        while !exchange.store.lock_index().is_fetched(&shard, self.priority) {
             let select_holder = || {
                 let peer = exchange.select_holder(model, key, &rejected)?;
                 let rate = exchange.peers.estimate_download_rate(peer)?;

@@ -27,7 +27,7 @@ pub struct SliceRequest {
     pub key: ShardKey,
     pub share: Share,
     /// Those of all members that need a slice, in their order. A holder hashes them all in one pass over the shard.
-    pub selections: Vec<ByteSelection>,
+    pub selections: Arc<[ByteSelection]>,
     /// The index of `share`'s selection.
     pub member_index: usize,
 }
@@ -75,6 +75,11 @@ impl Store {
     /// Names the shares that chains use here. Their slices are never evicted, unless the node has the whole shard too.
     pub fn set_slice_pins(&self, pins: Vec<(ContentHash, ShardKey, Share)>) {
         self.lock_index().slice_pins = pins;
+    }
+
+    /// Names the slices that this node keeps for standbys.
+    pub fn set_backup_slices(&self, slices: Vec<(ContentHash, ShardKey, Share)>) {
+        self.lock_index().backup_slices = slices;
     }
 
     /// Like `open_shard`, for the bytes of `selection`. They come from the slice of `share`, or else from the whole shard.
@@ -149,8 +154,9 @@ impl Index {
         })
     }
 
-    pub fn list_pinned_slices(&self) -> impl Iterator<Item = ContentHash> {
-        self.slice_pins.iter().filter_map(|&(model, key, share)| {
+    /// The files of those of `shares` whose whole shard the store lacks.
+    pub fn list_slice_files(&self, shares: &[(ContentHash, ShardKey, Share)]) -> impl Iterator<Item = ContentHash> {
+        shares.iter().filter_map(|&(model, key, share)| {
             let shard = self.models.get(&model)?.find_shard(key).filter(|shard| !self.has_durable_shard(shard))?;
             Some(self.slices.get(&(shard.get_hash(), share))?.hash)
         })

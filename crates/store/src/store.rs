@@ -81,6 +81,8 @@ pub(crate) struct Index {
     pub sources: BTreeMap<u64, Source>,
     pub slices: Slices,
     pub slice_pins: Vec<(ContentHash, ShardKey, Share)>,
+    /// The slices that this node keeps for standbys. Only a fetch that needs their space evicts them.
+    pub backup_slices: Vec<(ContentHash, ShardKey, Share)>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
     /// Complete files that have disappeared or are half copied. They count again once they are intact.

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
 
+/// Parts of a model's shards.
+pub type ShareSet = std::collections::BTreeSet<(crate::ShardKey, Share)>;
+
 /// The interval `start..end` of `0..Share::UNIT_COUNT`. The engine maps it to each block's terms, so the members of a
 /// group compute every term once if their intervals partition the whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

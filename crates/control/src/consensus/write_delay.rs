@@ -35,7 +35,7 @@ pub(super) fn compute_write_delay(id: NodeId, old: &State, new: &State) -> Durat
         )
     };
     let mut rest = new.clone();
-    (rest.nodes, rest.placements, rest.backups) = Default::default();
+    (rest.nodes, rest.placements, rest.backups, rest.backup_slices) = Default::default();
     (rest.policy, rest.summary, rest.failed_paths, rest.drafters) = Default::default();
     let is_urgent = rest.has_changed_after(old.version.index) || list_essentials(old) != list_essentials(new);
     delay * u32::from(!is_urgent)

@@ -1,12 +1,12 @@
 //! Assigns the draft model to what all deployments leave. This follows every other change of a step, so the entry that
 //! gives a drafter's memory to a chain also removes the drafter.
 
-use super::{Step, reservations::list_shard_sizes};
+use super::{Step, reservations::list_share_sizes};
 use crate::{members::is_reachable, state::State};
 use layerpool_planner::{
     DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, list_weight_shards, plan_drafters,
 };
-use layerpool_types::{DraftModel, DrafterOutcome};
+use layerpool_types::{DraftModel, DrafterOutcome, Share};
 
 pub(super) fn find_draft_model(state: &State) -> Option<&DraftModel> {
     Some(&state.get_model()?.get_current().draft.as_ref()?.model)
@@ -15,18 +15,15 @@ pub(super) fn find_draft_model(state: &State) -> Option<&DraftModel> {
 pub(super) fn update_drafters(step: &mut Step) {
     let current = step.next_state.drafters.iter_rows().map(|(node, row)| (node, (**row).clone())).collect();
     let assignments = plan_assignments(step, &current).unwrap_or_default();
-    for node in current.keys().filter(|node| !assignments.contains_key(node)) {
-        step.next_state.drafters.remove_row(node);
-    }
-    assignments.into_iter().for_each(|(node, assignment)| step.next_state.drafters.insert_row(node, assignment));
+    step.next_state.drafters.replace_rows(assignments);
 }
 
 fn plan_assignments(step: &Step, current: &DrafterAssignments) -> Option<DrafterAssignments> {
     let (state, placement) = (&step.next_state, step.next_state.get_default_placement());
     let (draft, workload) = (find_draft_model(state)?, &*state.get_model()?.get_current().workload);
     let nodes = step.members.iter().filter(|(id, _)| state.is_admitted(id)).map(|(&id, member)| {
-        let shards =
-            list_shard_sizes(step.members, id, (draft.hash, &draft.profile), list_weight_shards(&draft.profile));
+        let parts = list_weight_shards(&draft.profile).map(|key| (key, Share::WHOLE));
+        let shards = list_share_sizes(step.members, id, (draft.hash, &draft.profile), parts);
         let is_present = is_reachable(step.members, &id)
             && !step.is_silent(&id)
             && !matches!(member.facts.find_drafter_outcome(draft.hash), Some(DrafterOutcome::Failed(_)))

@@ -10,7 +10,7 @@ pub(super) use pool_report::PoolReport;
 
 use super::{
     preconditions::{ChainCondition, Preconditions},
-    reservations::Reservations,
+    reservations::{Reservations, list_share_sizes},
     succession::Replacement,
 };
 use crate::{
@@ -21,11 +21,10 @@ use crate::{
 };
 use layerpool_planner::{
     ChainLayout, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool,
-    PoolNode, Workload, sum_shard_disk_bytes,
+    PoolNode, Workload,
 };
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ContentHash, DeploymentId, NodeFacts, NodeId, ShardKey, ShardSet,
-    StorageFacts,
+    Availability, Chain, ChainId, ChainPhase, ContentHash, DeploymentId, NodeFacts, NodeId, ShardKey, StorageFacts,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -292,19 +291,20 @@ impl PlanJob {
 
     /// Counts the shards that the chains of `other` keep on each node's disk.
     fn charge_pinned_shards(&self, placement: &Placement, pool: &mut Pool, other: &Workload) {
-        let mut pinned = BTreeMap::<NodeId, ShardSet>::new();
+        let mut pinned = BTreeMap::<NodeId, Vec<_>>::new();
         // The planner itself counts the weights that both models have.
         let has_other_weights = !pool.equivalent_models.contains(&other.model);
         for (_, chain) in
             placement.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
         {
             for stage in &chain.stages {
-                pinned.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));
+                pinned.entry(stage.node).or_default().extend(stage.list_shard_shares(chain.get_layer_count()));
             }
         }
-        for (id, node) in pool.nodes.iter_mut().filter(|(id, _)| !self.is_source(id, other.model)) {
-            let keys = pinned.remove(id).into_iter().flatten().chain([ShardKey::Metadata]);
-            node.other_model_disk_bytes += sum_shard_disk_bytes(&other.profile, keys);
+        for (id, node) in &mut pool.nodes {
+            let parts = pinned.remove(id).into_iter().flatten();
+            let sizes = list_share_sizes(&self.members, *id, (other.model, &other.profile), parts);
+            node.other_model_disk_bytes += sizes.values().sum::<u64>();
         }
     }
 

@@ -238,10 +238,12 @@ pub(super) fn reserve_deployment(step: &mut Step, chain_monitor: &ChainMonitor) 
         reservation.standby_bytes = reservation.standby_bytes.max(stage.memory.get_total_bytes());
     }
     if let Some(workload) = deployment.requested.as_ref().filter(|_| deployment.is_default()) {
-        for (node, keys) in step.next_state.backups.iter_rows() {
-            let model = (workload.model, &*workload.profile);
-            row.entry(node).or_default().backup_shards =
-                list_shard_sizes(step.members, node, model, keys.iter().copied());
+        for (node, _) in step.next_state.nodes.iter_rows() {
+            let parts = step.next_state.list_backup_parts(&node);
+            let sizes = list_share_sizes(step.members, node, (workload.model, &workload.profile), parts);
+            if sizes.len() > 1 {
+                row.entry(node).or_default().backup_shards = sizes;
+            }
         }
         let blocked = row.iter().filter(|(node, own)| {
             let other_bytes = step.reservations.sum_other_bytes(**node);
@@ -262,18 +264,9 @@ fn list_stage_shards(members: &Members, deployment: &Deployment, chain: &Chain, 
         .unwrap_or_default()
 }
 
-/// The sizes of `shards` and of the metadata. Empty if `node` reads `model` from its source.
-pub(super) fn list_shard_sizes(
-    members: &Members,
-    node: NodeId,
-    model: (ContentHash, &ModelProfile),
-    keys: impl Iterator<Item = ShardKey>,
-) -> ShardSizes {
-    list_share_sizes(members, node, model, keys.map(|key| (key, Share::WHOLE)))
-}
-
-/// The same for shares of shards. A member that has a whole shard loads its share from that.
-fn list_share_sizes(
+/// The sizes of `parts` and of the metadata. Empty if `node` reads `model` from its source. A member that has a whole
+/// shard loads its share from that.
+pub(super) fn list_share_sizes(
     members: &Members,
     node: NodeId,
     (model, profile): (ContentHash, &ModelProfile),

@@ -44,7 +44,7 @@ const SPEED: ComputeSpeed = ComputeSpeed {
 };
 
 /// From this seed on, machines compute so slowly that wired ones form groups.
-pub const FIRST_GROUP_SEED: u64 = 1_000_000;
+pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
 const GROUP_SPEED: ComputeSpeed = ComputeSpeed {
     read_bytes_per_second: SPEED.read_bytes_per_second / 10_000,
     matrix_operations_per_second: SPEED.matrix_operations_per_second / 10_000,

@@ -101,7 +101,13 @@ impl World {
             }
         }
         if let Some(workload) = view.workload.as_ref().filter(|_| self.has_backups) {
-            self.fetch_shard(index, workload.model, view.backup_shards.iter().map(|&key| (key, Share::WHOLE)));
+            let slices =
+                view.backup_slices.get(&self.machines[index].id).into_iter().flat_map(|slices| slices.iter().copied());
+            self.fetch_shard(
+                index,
+                workload.model,
+                view.backup_shards.iter().map(|&key| (key, Share::WHOLE)).chain(slices),
+            );
         }
         let worker = self.get_worker(index);
         let (report, outcome) = (worker.core.build_report(), worker.core.build_drafter_outcome());

@@ -42,10 +42,12 @@ pub enum Preset {
     GlmFlash,
     /// `Sparse` with the recurrent layers, the attention, the residual streams and the prediction layer of GLM-5.3-Flash.
     Hybrid,
+    /// `Sparse` with four KV heads of the same total size, which the members of a group can divide.
+    Divisible,
 }
 
 impl Preset {
-    const ALL: [Self; 17] = [
+    const ALL: [Self; 18] = [
         Self::Micro,
         Self::Sparse,
         Self::Tiny,
@@ -63,6 +65,7 @@ impl Preset {
         Self::Compressed,
         Self::GlmFlash,
         Self::Hybrid,
+        Self::Divisible,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -84,6 +87,7 @@ impl Preset {
             Self::Compressed => "compressed",
             Self::GlmFlash => "glm-flash",
             Self::Hybrid => "hybrid",
+            Self::Divisible => "divisible",
         }
     }
 
@@ -91,6 +95,7 @@ impl Preset {
         let (architecture, hidden_size, head_count, feed_forward_size, active_expert_count, expert_count) = match self {
             Self::Micro => ("llama", 64, 1, 128, 0, 0),
             Self::Sparse => ("qwen3moe", 128, 2, 64, 2, 48),
+            Self::Divisible => ("qwen3moe", 128, 8, 64, 2, 48),
             Self::Indexed => ("glm-dsa", 128, 2, 64, 2, 44),
             Self::Recurrent => ("qwen35moe", 128, 2, 64, 2, 46),
             Self::Qwen => ("qwen35moe", 4096, 32, 1024, 10, 512),
@@ -115,6 +120,7 @@ impl Preset {
             Self::Qwen => (60, 2, 256, 248_320),
             Self::GptOss => (36, 8, 64, 201_088),
             Self::DeepSeek4 => (43, 1, 512, 129_280),
+            Self::Divisible => (96, 4, 16, MIN_VOCABULARY_SIZE),
             _ => (96, 1, 64, MIN_VOCABULARY_SIZE),
         };
         let glm_shape = LatentShape {

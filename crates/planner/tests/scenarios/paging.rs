@@ -115,7 +115,7 @@ fn survivors_share_the_layers_of_a_lost_machine_and_the_copies() {
         let start_time = Instant::now();
         fetch_backups(&mut simulation);
         println!("standbys in {:?}", start_time.elapsed());
-        let copy_counts = assign_backups(simulation.get_inputs()).into_values().map(|keys| keys.len());
+        let copy_counts = assign_backups(simulation.get_inputs()).shards.into_values().map(|keys| keys.len());
         println!("{:?}", Vec::from_iter(copy_counts));
         simulation.chains[0].stream_epoch = Some(1);
         let chain = &simulation.chains[0].chain;

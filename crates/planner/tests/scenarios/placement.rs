@@ -298,7 +298,7 @@ fn a_group_gets_two_whole_copies_of_each_layer_because_slices_are_no_copy() {
     let stages = members.map(|(share, index)| ForcedStage { node: format!("node-{index}"), layer_count: 96, share });
     simulation.workload.forced_placement = Some(stages.collect());
     simulation.run_until_active();
-    let backups = assign_backups(simulation.get_inputs());
+    let backups = assign_backups(simulation.get_inputs()).shards;
     for key in (0..96).map(ShardKey::Layer) {
         assert_eq!(backups.values().filter(|keys| keys.contains(&key)).count(), 2, "{key:?}");
     }

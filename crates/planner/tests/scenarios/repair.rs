@@ -12,9 +12,8 @@ fn sum_held_bytes(simulation: &Simulation, node: NodeId) -> u64 {
 
 pub fn fetch_backups(simulation: &mut Simulation) {
     simulation.add_standbys();
-    for (id, keys) in assign_backups(simulation.get_inputs()) {
-        simulation.pool.nodes.get_mut(&id).unwrap().shards.extend(keys);
-    }
+    let backups = assign_backups(simulation.get_inputs());
+    simulation.pool.add_backups(&backups);
 }
 
 /// An active chain whose layers are divided equally between two nodes.
@@ -92,7 +91,7 @@ fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
             let mut simulation = Simulation::with_studio(preset);
             simulation.run_until_active();
             simulation.add_standbys();
-            let backups = assign_backups(simulation.get_inputs());
+            let backups = assign_backups(simulation.get_inputs()).shards;
             fetch_backups(&mut simulation);
             let outcome = assess_failure(simulation.get_inputs(), simulation.find_node(name));
             let counts = backups.iter().map(|(id, keys)| (&simulation.pool.nodes[id].name, keys.len()));
@@ -229,9 +228,9 @@ fn every_shard_gets_a_second_copy_within_the_disk_budgets() {
     simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = node.budget_bytes * 3 / 2);
     simulation.run_until_active();
     simulation.add_standbys();
-    let backups = assign_backups(simulation.get_inputs());
+    let backups = assign_backups(simulation.get_inputs()).shards;
     fetch_backups(&mut simulation);
-    assert_eq!(assign_backups(simulation.get_inputs()), backups, "the assignment is stable");
+    assert_eq!(assign_backups(simulation.get_inputs()).shards, backups, "the assignment is stable");
     let profile = &simulation.workload.profile;
     for key in list_weight_shards(profile) {
         assert!(simulation.pool.nodes.values().filter(|node| node.shards.contains(&key)).count() >= 2, "{key:?}");
@@ -249,9 +248,9 @@ fn backups_leave_room_for_stage_shards_that_are_not_announced_yet() {
     simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = node.budget_bytes * 3 / 2);
     simulation.run_until_active();
     simulation.add_standbys();
-    let expected = assign_backups(simulation.get_inputs());
+    let expected = assign_backups(simulation.get_inputs()).shards;
     simulation.pool.nodes.values_mut().skip(1).for_each(|node| node.shards.clear());
-    assert_eq!(assign_backups(simulation.get_inputs()), expected);
+    assert_eq!(assign_backups(simulation.get_inputs()).shards, expected);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after
     let start_time = Instant::now();
     println!("{} standbys in {:?}", simulation.add_standbys(), start_time.elapsed());
     check_standbys(&simulation);
-    for (id, keys) in assign_backups(simulation.get_inputs()) {
+    for (id, keys) in assign_backups(simulation.get_inputs()).shards {
         let size = format_size(sum_shard_disk_bytes(&simulation.workload.profile, keys));
         println!("{} keeps {size} of copies", simulation.pool.nodes[&id].name);
     }
@@ -116,7 +116,7 @@ fn standbys_of_a_thousand_nodes_are_spread_over_the_spares() {
     println!("{standby_count} standbys in {:?}", start_time.elapsed());
     let start_time = Instant::now();
     assert_eq!(simulation.add_standbys(), 0);
-    let backups = assign_backups(simulation.get_inputs());
+    let backups = assign_backups(simulation.get_inputs()).shards;
     let copy_count: usize = backups.values().map(ShardSet::len).sum();
     println!("{copy_count} copies for {} chains, checked in {:?}", simulation.chains.len(), start_time.elapsed());
     check_standbys(&simulation);

@@ -66,7 +66,7 @@ fn every_entry_point_accepts_foreign_and_invalid_chains() {
                     let standbys = plan_standbys(inputs, &Vec::from_iter(0..chains.len()), &BTreeSet::new());
                     assert_layouts_valid(workload, standbys.iter().flatten());
                     let keys = ShardSet::from_iter(list_weight_shards(&workload.profile));
-                    assert!(assign_backups(inputs).values().all(|backups| backups.is_subset(&keys)));
+                    assert!(assign_backups(inputs).shards.values().all(|backups| backups.is_subset(&keys)));
                     assert_eq!(explain_nodes(&state, 0, inputs).len(), pool.nodes.len());
                     assert!(assess_failure(inputs, node).tokens_per_second.is_finite());
                 }

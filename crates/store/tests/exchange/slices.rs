@@ -22,7 +22,7 @@ impl Node {
     pub async fn fetch_slices(&self, model: &TestModel, member_index: usize, layers: &[u32]) -> Result<(), StoreError> {
         let (share, selections) =
             (list_shares()[member_index], Vec::from_iter(list_shares().into_iter().map(select_bytes)));
-        let create_request = |key| SliceRequest { key, share, selections: selections.clone(), member_index };
+        let create_request = |key| SliceRequest { key, share, selections: selections.clone().into(), member_index };
         let (slices, keys) = (Vec::from_iter(to_keys(layers).into_iter().map(create_request)), ShardSet::new());
         self.store.set_slice_pins(slices.iter().map(|slice| (model.get_hash(), slice.key, share)).collect());
         let last_report = Mutex::new((0, 1));
@@ -156,7 +156,7 @@ async fn a_selection_outside_the_shard_is_refused() {
     let slices = [SliceRequest {
         key: ShardKey::Layer(0),
         share: list_shares()[0],
-        selections: vec![selection],
+        selections: [selection].into(),
         member_index: 0,
     }];
     model.read_count.store(0, Ordering::Relaxed);

@@ -251,9 +251,10 @@ async fn wait_for_new_chain(
     Ok(None)
 }
 
-/// Returns the node that has `role`, or the client's node if that one is down, and the next stage's node.
+/// Returns the node that has `role`, or the client's node if that one is down, and a node to which it has a link: that
+/// of the next stage, or another member of its group.
 fn select_nodes(
-    harness: &Harness,
+    harness: &mut Harness,
     status: &ClusterStatus,
     chain: &ChainStatus,
     role: Role,
@@ -273,7 +274,11 @@ fn select_nodes(
     };
     let node_index = if harness.cluster.nodes[node_index].is_started() { node_index } else { client_index };
     let next_position = stage_nodes.iter().position(|&index| index == node_index).map_or(0, |position| position + 1);
-    Ok((node_index, stage_nodes[next_position % stage_nodes.len()]))
+    let layers = next_position.checked_sub(1).map(|position| chain.stages[position].get_layers());
+    let is_peer =
+        |position: &usize| Some(chain.stages[*position].get_layers()) == layers && position + 1 != next_position;
+    let peer_position = (0..stage_nodes.len()).filter(is_peer).collect::<Vec<_>>().choose(&mut harness.random).copied();
+    Ok((node_index, stage_nodes[peer_position.unwrap_or(next_position % stage_nodes.len())]))
 }
 
 /// Whether the identity of the node `name` has not been erased with a disk.

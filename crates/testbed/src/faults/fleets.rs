@@ -15,6 +15,8 @@ const STUDIO_LAYER_BYTES: f64 = 5.2e9;
 const WIRED_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 1 }"#;
 /// On a round trip this short, decode frames travel over TCP instead of as datagrams.
 const SHORT_WIRED_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 0.3 }"#;
+/// A token of a group crosses a link twice in each layer.
+const GROUP_LINK: &str = r#"{ to = "core", rate = "1 Gbit/s", delay_ms = 0.01 }"#;
 const WIRELESS_LINK: &str =
     r#"{ to = "cell", rate = "300 Mbit/s", min_rate = "60 Mbit/s", delay_ms = 1, jitter_ms = 2, loss_percent = 0.1 }"#;
 
@@ -50,7 +52,7 @@ impl Topology {
     }
 
     /// The last machine is an extra one that runs no node at first.
-    pub fn build_fleet(self, options: &ClusterOptions, preset: &str) -> Result<Fleet> {
+    pub fn build_fleet(self, options: &ClusterOptions, preset: &str, forms_groups: bool) -> Result<Fleet> {
         // Index keys, states and snapshots, averaged over the layers and positions.
         let extra_bytes = match preset {
             "indexed" => 36,
@@ -62,6 +64,7 @@ impl Topology {
         let cache_bytes = token_bytes * u64::from(options.session_count * options.context_tokens);
         let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
         let build_fleet = |wired_count, wired_link, wireless_count, layer_count: u64| {
+            let wired_link = if forms_groups { GROUP_LINK } else { wired_link };
             let groups = [("desktop", wired_count, wired_link), ("laptop", wireless_count, WIRELESS_LINK)];
             build_uniform_fleet(&groups, layer_count * layer_bytes)
         };

@@ -39,12 +39,16 @@ pub struct HarnessOptions {
     /// The layerpool executable [default: the one beside this program]
     #[arg(long, value_name = "FILE", default_value_os_t = find_sibling_binary(), hide_default_value = true)]
     pub binary: PathBuf,
-    /// The synthetic model that the clusters serve
-    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed", "recurrent", "hybrid"])]
+    /// The synthetic model that the clusters serve [default with --groups: divisible]
+    #[arg(long, default_value = "sparse", default_value_if("forms_groups", "true", "divisible"))]
+    #[arg(value_parser = ["sparse", "divisible", "indexed", "windowed", "compressed", "recurrent", "hybrid"])]
     pub preset: String,
     /// The draft model of the clusters, such as synthetic:sparse,layers=4
     #[arg(long, value_name = "SOURCE")]
     pub draft: Option<String>,
+    /// Shortens the wired links, and makes the planner form groups wherever they fit
+    #[arg(long = "groups")]
+    pub forms_groups: bool,
     #[command(flatten)]
     pub testbed: TestbedOptions,
 }
@@ -57,6 +61,8 @@ pub struct Harness {
     pub random: ChaCha8Rng,
     /// By host index.
     pub(super) disks: Vec<Disk>,
+    /// The run fails unless some chain has had a group.
+    expects_groups: bool,
     loads: Vec<RunningLoad>,
     /// Single requests, which add themselves to the history.
     pub(super) requests: JoinSet<()>,
@@ -72,8 +78,8 @@ impl Harness {
         let staged_model = synthesize_model(&options.binary, &options.preset, staging_directory.path())?;
         let session_count = topology.get_session_count();
         let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, session_count, CONTEXT_TOKENS);
-        let testbed =
-            Testbed::create_for_fleet(topology.build_fleet(&cluster_options, &options.preset)?, &options.testbed)?;
+        let fleet = topology.build_fleet(&cluster_options, &options.preset, options.forms_groups)?;
+        let testbed = Testbed::create_for_fleet(fleet, &options.testbed)?;
         cluster_options.model = testbed.get_directory().join("model.gguf").display().to_string();
         cluster_options.node_arguments.push(format!("--disk={DISK_BUDGET_BYTES}"));
         cluster_options.creator_arguments.extend(options.draft.iter().map(|source| format!("--draft={source}")));
@@ -84,9 +90,15 @@ impl Harness {
         });
         let budgets = machines.iter().map(|machine| (machine.name.clone(), machine.budget_bytes)).collect();
         let history = History { preset: options.preset.clone(), session_count, budgets, ..Default::default() };
+        let disks = disks.collect::<Result<_>>()?;
+        let mut cluster = Cluster::prepare_nodes(&testbed, &cluster_options, 0..machines.len() - 1)?;
+        for node in cluster.nodes.iter_mut().filter(|_| options.forms_groups) {
+            node.environment.push(("LAYERPOOL_GROUPS".to_owned(), "always".to_owned()));
+        }
         Ok(Self {
-            disks: disks.collect::<Result<_>>()?,
-            cluster: Cluster::prepare_nodes(&testbed, &cluster_options, 0..machines.len() - 1)?,
+            disks,
+            cluster,
+            expects_groups: options.forms_groups && !matches!(topology, Topology::Single | Topology::Wireless),
             recorder: Arc::new(history.into()),
             join_code: String::new(),
             random: ChaCha8Rng::seed_from_u64(testbed.seed),
@@ -337,6 +349,10 @@ impl Harness {
         futures::future::join_all(endpoints.iter().map(|endpoint| record_plans(endpoint, &self.recorder))).await;
         self.cluster.nodes.iter_mut().for_each(Node::kill_process);
         let history = std::mem::take(&mut *self.recorder.lock());
+        let mut chains = history.observations.iter().flat_map(|observation| &observation.status.chains);
+        if self.expects_groups && chains.all(|chain| chain.stages.iter().all(|stage| stage.share.is_whole())) {
+            violations.push(Violation { promise: Promise::Recovery, detail: "no chain has had a group".to_owned() });
+        }
         let timeline_path = self.testbed.get_log_path("timeline");
         std::fs::write(&timeline_path, history.format_timeline())?;
         let mut verdict = Verdict::judge_history(&history, &self.testbed, &self.cluster.options).await?;

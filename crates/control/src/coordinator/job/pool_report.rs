@@ -6,10 +6,10 @@ use super::{
 };
 use crate::state::State;
 use layerpool_planner::{
-    ChainLayout, CurrentChain, Inputs, PolicyState, Workload, assess_failure, assign_backups, explain_nodes,
+    Backups, ChainLayout, CurrentChain, Inputs, PolicyState, Workload, assess_failure, assign_backups, explain_nodes,
     sum_model_disk_bytes,
 };
-use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, ShardSet, StorageFacts};
+use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, StorageFacts};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -32,7 +32,7 @@ pub(in crate::coordinator) struct NodeReport {
     reasons: BTreeMap<NodeId, String>,
     /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
     /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
-    backups: Option<(ContentHash, BTreeMap<NodeId, ShardSet>)>,
+    backups: Option<(ContentHash, Backups)>,
     indispensable_nodes: Vec<NodeId>,
 }
 
@@ -159,11 +159,7 @@ impl NodeReport {
         }
         let Some((key, backups)) = self.backups else { return };
         state.update_summary(|summary| summary.backup_key = Some(key));
-        for (node, _) in state.backups.clone().iter_rows().filter(|(node, _)| !backups.contains_key(node)) {
-            state.backups.remove_row(&node);
-        }
-        for (node, shards) in backups {
-            state.backups.insert_row(node, shards);
-        }
+        state.backups.replace_rows(backups.shards);
+        state.backup_slices.replace_rows(backups.slices);
     }
 }

@@ -4,9 +4,9 @@ use super::{PlanJob, Planners};
 use crate::{Slowdown, SlowdownState, coordinator::preconditions::Preconditions};
 use layerpool_planner::{
     Change, ChangeKind, CurrentChain, Decision, Inputs, Planner, PolicyState, Pool, PoolNode, Workload,
-    compute_stage_memory, get_required_budget_bytes, get_usable_bytes, sum_assigned_bytes, sum_shard_disk_bytes,
+    compute_member_memory, get_required_budget_bytes, get_share_disk_bytes, get_usable_bytes, sum_assigned_bytes,
 };
-use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
+use layerpool_types::{Availability, NodeId, ShareSet, Stage};
 use std::collections::BTreeSet;
 
 /// If the nodes cannot be drained together, each is tried alone for this long, which covers the delays before a commit.
@@ -134,8 +134,7 @@ impl PlanJob {
                 let keys = collect_shards(workload, new_stages(), id);
                 keys.is_subset(&collect_shards(workload, old_stages(), id)) && !nodes.contains(&id)
                     || is_source(&id) && !drains_source
-                    || sum_shard_disk_bytes(&workload.profile, keys.into_iter().chain([ShardKey::Metadata]))
-                        <= pool.nodes[&id].disk_budget_bytes
+                    || sum_disk_bytes(workload, keys) <= pool.nodes[&id].disk_budget_bytes
             };
             new_stages().all(|stage| fits_budget(stage.node))
         };
@@ -148,17 +147,23 @@ fn compute_storable_bytes(workload: &Workload, chains: &[CurrentChain], (id, nod
     let compute_chain_bytes = |CurrentChain { chain, .. }: &CurrentChain| {
         let stage = chain.stages.iter().find(|stage| stage.node == id)?;
         let mut parts = (1..=stage.layer_count).rev().map(|layer_count| Stage { layer_count, ..stage.clone() });
-        let part = parts.find(|part| {
-            let keys = part.list_shards(chain.get_layer_count()).chain([ShardKey::Metadata]);
-            sum_shard_disk_bytes(&workload.profile, keys) <= node.disk_budget_bytes
-        })?;
-        let memory = compute_stage_memory(&workload.profile, part.get_layers(), chain.slot_count, chain.context_tokens);
+        let fits = |part: &Stage| {
+            sum_disk_bytes(workload, collect_shards(workload, [part].into_iter(), id)) <= node.disk_budget_bytes
+        };
+        let layers = parts.find(fits)?.get_layers();
+        let memory =
+            compute_member_memory(&workload.profile, layers, stage.share, chain.slot_count, chain.context_tokens);
         Some(get_required_budget_bytes(memory.get_total_bytes()))
     };
     chains.iter().find_map(compute_chain_bytes).unwrap_or(0).min(node.budget_bytes)
 }
 
-fn collect_shards<'a>(workload: &Workload, stages: impl Iterator<Item = &'a Stage>, id: NodeId) -> ShardSet {
+fn collect_shards<'a>(workload: &Workload, stages: impl Iterator<Item = &'a Stage>, id: NodeId) -> ShareSet {
     let layer_count = workload.profile.layers.len() as u32;
-    stages.filter(|stage| stage.node == id).flat_map(|stage| stage.list_shards(layer_count)).collect()
+    stages.filter(|stage| stage.node == id).flat_map(|stage| stage.list_shard_shares(layer_count)).collect()
+}
+
+fn sum_disk_bytes(Workload { profile, .. }: &Workload, parts: ShareSet) -> u64 {
+    profile.metadata_bytes
+        + parts.into_iter().map(|(key, share)| get_share_disk_bytes(profile, key, share)).sum::<u64>()
 }

@@ -5,8 +5,8 @@ use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState, Pool,
     Traffic, Workload, assess_failure, assess_paging, assess_wireless_loss, assign_backups, explain_nodes,
-    get_shard_disk_bytes, get_share_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds,
-    predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
+    get_share_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second,
+    sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
     ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, PagingCost, Share, Stage,
@@ -308,13 +308,13 @@ fn describe_nodes(inputs: Inputs, drafters: &DrafterAssignments) -> (Vec<NodeRep
         }
     }
     let backups = assign_backups(Inputs { pool: &loaded_pool, ..inputs });
-    for (&id, keys) in &backups {
-        loaded_pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
-    }
+    loaded_pool.add_backups(&backups);
     let describe_node = |(id, reason): (NodeId, String)| {
         let node = &inputs.pool.nodes[&id];
         let own_stages = || stages.get(&id).into_iter().flat_map(|(_, stages)| stages);
-        let get_copied_bytes = |key| if node.shards.contains(&key) { 0 } else { get_shard_disk_bytes(profile, key) };
+        let get_copied_bytes =
+            |(key, share)| if node.has_share(key, share) { 0 } else { get_share_disk_bytes(profile, key, share) };
+        let backup_shards = backups.shards.get(&id).into_iter().flatten().map(|&key| (key, Share::WHOLE));
         let is_assessed = stages.get(&id).is_some_and(|&(chain_index, _)| chain_index < MAX_ASSESSED_CHAIN_COUNT);
         NodeReport {
             name: node.name.clone(),
@@ -323,13 +323,12 @@ fn describe_nodes(inputs: Inputs, drafters: &DrafterAssignments) -> (Vec<NodeRep
                 + drafters.get(&id).map_or(0, |drafter| drafter.memory.get_total_bytes()),
             shard_disk_bytes: own_stages()
                 .flat_map(|stage| stage.list_shard_shares(profile.layers.len() as u32))
-                .map(
-                    |(key, share)| {
-                        if node.shards.contains(&key) { 0 } else { get_share_disk_bytes(profile, key, share) }
-                    },
-                )
+                .map(get_copied_bytes)
                 .sum(),
-            backup_disk_bytes: backups.get(&id).into_iter().flatten().copied().map(get_copied_bytes).sum(),
+            backup_disk_bytes: backup_shards
+                .chain(backups.slices.get(&id).into_iter().flatten().copied())
+                .map(get_copied_bytes)
+                .sum(),
             reason,
             after_failure: is_assessed.then(|| assess_failure(Inputs { pool: &loaded_pool, ..inputs }, id)),
         }

@@ -4,8 +4,8 @@ use crate::node::context::NodeContext;
 use anyhow::{bail, ensure};
 use layerpool_control::{AddedModelView, ChainView, ControlView, RetainedModel, Workload};
 use layerpool_membership::MemberState;
-use layerpool_planner::{FreeCapacity, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
-use layerpool_types::{Availability, Chain, ChainPhase, ContentHash, NodeFacts, NodeId, ShardSet};
+use layerpool_planner::{FreeCapacity, get_share_disk_bytes, get_usable_bytes, place_added_model};
+use layerpool_types::{Availability, Chain, ChainPhase, ContentHash, NodeFacts, NodeId, Share, ShareSet};
 use std::collections::BTreeMap;
 
 /// A name without a chain loses nothing, and its model waits for room.
@@ -82,22 +82,24 @@ fn list_other_chains<'a>(
 
 /// What the default model's stages and copies and the other added models leave of a node's disk budget.
 fn compute_free_disk_bytes(view: &ControlView, (node, facts): (NodeId, &NodeFacts), replaced: &AddedModelView) -> u64 {
-    let mut shards = BTreeMap::<ContentHash, ShardSet>::new();
+    let mut shards = BTreeMap::<ContentHash, ShareSet>::new();
     let chains = view.chains.iter().chain(list_other_chains(view, replaced).map(|(_, chain)| chain));
     for ChainView { chain, .. } in chains {
         let stages = chain.stages.iter().filter(|stage| stage.node == node);
         shards
             .entry(chain.model)
             .or_default()
-            .extend(stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
+            .extend(stages.flat_map(|stage| stage.list_shard_shares(chain.get_layer_count())));
     }
-    if let Some((workload, keys)) = view.workload.as_ref().zip(view.backups.get(&node)) {
-        shards.entry(workload.model).or_default().extend(keys.iter());
+    if let Some(workload) = &view.workload {
+        let parts = shards.entry(workload.model).or_default();
+        parts.extend(view.backups.get(&node).into_iter().flat_map(|keys| keys.iter()).map(|&key| (key, Share::WHOLE)));
+        parts.extend(view.backup_slices.get(&node).into_iter().flat_map(|slices| slices.iter()));
     }
     let sum_model_bytes = |model: RetainedModel| {
-        let keys = shards.remove(&model.hash).unwrap_or_default();
+        let parts = shards.remove(&model.hash).into_iter().flatten();
         let is_source = facts.storage.source_models.contains(&model.hash);
-        if is_source { 0 } else { sum_shard_disk_bytes(&model.profile, keys) }
+        if is_source { 0 } else { parts.map(|(key, share)| get_share_disk_bytes(&model.profile, key, share)).sum() }
     };
     facts.disk_budget_bytes.saturating_sub(view.list_retained_models().into_iter().map(sum_model_bytes).sum())
 }

@@ -1,6 +1,6 @@
 //! Keeps this node's share of each retained model on its disk: its backup shards, and whatever a lost copy has supplied.
 
-use super::ShardSupply;
+use super::{ShardSupply, slices::list_slice_requests};
 use crate::node::{
     names::is_removed,
     peers::{is_suspected, is_wireless},
@@ -8,18 +8,18 @@ use crate::node::{
 use futures::future::try_join_all;
 use layerpool_control::{ChainView, ControlView, RetainedModel};
 use layerpool_membership::MemberState;
-use layerpool_store::{Priority, StoreError};
-use layerpool_types::{Chain, ChainPhase, ContentHash, ShardKey, ShardSet};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use layerpool_store::Priority;
+use layerpool_types::{Chain, ChainPhase, ContentHash, ShardKey, ShardSet, Share, ShareSet};
+use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, PartialEq)]
 struct Assignment {
     model: RetainedModel,
-    backup_keys: ShardSet,
-    /// The shards of this node's active stages and drafter, and the metadata.
-    stage_keys: ShardSet,
+    backup_parts: ShareSet,
+    /// The shares of this node's active stages and drafter, and the metadata.
+    stage_parts: ShareSet,
 }
 
 impl ShardSupply {
@@ -47,22 +47,24 @@ impl ShardSupply {
     fn build_assignment(&self, view: &ControlView, model: RetainedModel) -> Assignment {
         let chains = self.context.iter_own_chains(view).map(|(_, chain)| chain);
         let chains = chains.filter(|chain| chain.phase == ChainPhase::Active && chain.chain.model == model.hash);
-        let mut stage_keys = ShardSet::from_iter(chains.flat_map(|chain| self.context.list_own_shards(&chain.chain)));
+        let mut stage_parts = ShareSet::from_iter(chains.flat_map(|chain| self.context.list_own_shares(&chain.chain)));
         if view.drafters.get(&self.context.get_id()).is_some_and(|drafter| drafter.model == model.hash) {
-            stage_keys.extend(model.list_drafter_shards());
+            stage_parts.extend(model.list_drafter_shards().into_iter().map(|key| (key, Share::WHOLE)));
         }
         let is_served = view.workload.as_ref().is_some_and(|workload| workload.model == model.hash);
-        if is_served || !stage_keys.is_empty() {
-            stage_keys.insert(ShardKey::Metadata);
+        if is_served || !stage_parts.is_empty() {
+            stage_parts.insert((ShardKey::Metadata, Share::WHOLE));
         }
-        let backup_keys = if is_served { list_backup_keys(view, &model) } else { ShardSet::new() };
-        Assignment { model, backup_keys, stage_keys }
+        let slices =
+            view.backup_slices.get(&self.context.get_id()).into_iter().flat_map(|slices| slices.iter().copied());
+        let parts = list_backup_keys(view, &model).into_iter().map(|key| (key, Share::WHOLE)).chain(slices);
+        Assignment { model, backup_parts: parts.filter(|_| is_served).collect(), stage_parts }
     }
 
     /// Fetches the backup shards. After each loss of a copy it also fetches those of the stages, which are in memory.
     async fn maintain_assignment(
         self: &Arc<Self>,
-        Assignment { model: retained, backup_keys, stage_keys }: Assignment,
+        Assignment { model: retained, backup_parts, stage_parts }: Assignment,
     ) -> anyhow::Result<()> {
         let model = retained.hash;
         if let Err(error) = self.wait_for_sources(model).await {
@@ -71,24 +73,23 @@ impl ShardSupply {
         }
         let mut loss_counts = self.store.watch_loss_count();
         loop {
-            let (mut keys, mut problem) = (backup_keys.clone(), None);
+            let (mut parts, mut problem) = (backup_parts.clone(), None);
             if *loss_counts.borrow_and_update() > 0 {
-                keys.extend(&stage_keys);
+                parts.extend(&stage_parts);
                 let unheld_keys = retained.list_shards().filter(|&key| !self.has_other_holder(model, key));
-                let preserved_keys = Vec::from_iter(keys.iter().copied().chain(unheld_keys));
+                let preserved_keys = Vec::from_iter(list_whole_keys(&parts).into_iter().chain(unheld_keys));
                 if let Err(error) = self.exchange.preserve_shards(model, &preserved_keys).await {
                     problem = Some(format!("the shards of a deleted or changed model file cannot be kept: {error}"));
                     self.set_backup_problem(Some(model), problem.clone());
                 }
             }
             let fetch_keys = async {
-                let urgent_keys = &keys & &self.list_wireless_cover();
-                self.exchange.fetch_shards(model, &urgent_keys, Priority::Background, |_, _| {}).await?;
-                self.exchange.fetch_shards(model, &keys, Priority::Background, |_, _| {}).await
+                self.fetch_shares(model, &(&parts & &self.list_wireless_cover()), Priority::Background).await?;
+                self.fetch_shares(model, &parts, Priority::Background).await
             };
             let result = tokio::select! {
                 result = fetch_keys => result,
-                Err(error) = self.fetch_for_suspected_stages(model, &keys) => Err(error),
+                Err(error) = self.fetch_for_suspected_stages(model, &parts) => Err(error),
                 Ok(()) = loss_counts.changed() => continue,
             };
             problem = problem.or(result.as_ref().err().map(describe_backup_error));
@@ -100,23 +101,43 @@ impl ShardSupply {
         }
     }
 
-    /// While gossip suspects a stage, those of `keys` that its standbys need come at the link's full rate.
-    async fn fetch_for_suspected_stages(&self, model: ContentHash, keys: &ShardSet) -> Result<Infallible, StoreError> {
-        let list_urgent_keys = || keys & &self.list_suspect_cover();
+    /// Fetches the whole shards of `parts` first, since only they are copies.
+    async fn fetch_shares(
+        self: &Arc<Self>,
+        model: ContentHash,
+        parts: &ShareSet,
+        priority: Priority,
+    ) -> anyhow::Result<()> {
+        self.exchange.fetch_shards(model, &list_whole_keys(parts), priority, |_, _| {}).await?;
+        let slices = ShareSet::from_iter(parts.iter().copied().filter(|(_, share)| !share.is_whole()));
+        if !slices.is_empty() {
+            let requests = list_slice_requests(&self.fetch_metadata(model).await?.header, &slices);
+            self.exchange.fetch_parts(model, (&ShardSet::new(), &requests), priority, |_, _| {}).await?;
+        }
+        Ok(())
+    }
+
+    /// While gossip suspects a stage, those of `parts` that its standbys need come at the link's full rate.
+    async fn fetch_for_suspected_stages(
+        self: &Arc<Self>,
+        model: ContentHash,
+        parts: &ShareSet,
+    ) -> anyhow::Result<Infallible> {
+        let list_urgent_parts = || parts & &self.list_suspect_cover();
         let mut members = self.context.membership.watch_members();
         loop {
-            let urgent_keys = list_urgent_keys();
+            let urgent_parts = list_urgent_parts();
             let wait_for_change =
-                async { while members.changed().await.is_ok() && list_urgent_keys() == urgent_keys {} };
+                async { while members.changed().await.is_ok() && list_urgent_parts() == urgent_parts {} };
             tokio::select! {
-                Err(error) = self.exchange.fetch_shards(model, &urgent_keys, Priority::Foreground, |_, _| {}) => return Err(error),
+                Err(error) = self.fetch_shares(model, &urgent_parts, Priority::Foreground) => return Err(error),
                 () = wait_for_change => {}
             }
         }
     }
 
-    /// This node's shards in the standbys that do without the suspected stages of an active chain.
-    fn list_suspect_cover(&self) -> ShardSet {
+    /// This node's shares in the standbys that do without the suspected stages of an active chain.
+    fn list_suspect_cover(&self) -> ShareSet {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let has_suspect = |chain: &Chain| chain.stages.iter().any(|stage| is_suspected(&members, &stage.node));
         let chains = view.chains.iter().filter(|current| {
@@ -124,11 +145,11 @@ impl ShardSupply {
         });
         let standbys =
             chains.flat_map(|current| view.list_standbys(current.id)).filter(|standby| !has_suspect(standby));
-        standbys.flat_map(|standby| self.context.list_own_shards(&standby)).collect()
+        standbys.flat_map(|standby| self.context.list_own_shares(&standby)).collect()
     }
 
-    /// This node's shards in the standbys that only do without wireless machines, whose loss is by far the most frequent.
-    fn list_wireless_cover(&self) -> ShardSet {
+    /// This node's shares in the standbys that only do without wireless machines, whose loss is by far the most frequent.
+    fn list_wireless_cover(&self) -> ShareSet {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let list_standbys = |current: &ChainView| {
             let nodes = current.chain.stages.iter().map(|stage| stage.node);
@@ -137,7 +158,7 @@ impl ShardSupply {
                 wired_nodes.iter().all(|node| standby.stages.iter().any(|stage| stage.node == *node))
             })
         };
-        view.chains.iter().flat_map(list_standbys).flat_map(|standby| self.context.list_own_shards(&standby)).collect()
+        view.chains.iter().flat_map(list_standbys).flat_map(|standby| self.context.list_own_shares(&standby)).collect()
     }
 
     /// Whether another running member announces a durable copy of the shard.
@@ -155,7 +176,11 @@ fn list_backup_keys(view: &ControlView, model: &RetainedModel) -> ShardSet {
     model.list_shards().filter(|key| view.backup_shards.contains(key)).collect()
 }
 
-pub(super) fn describe_backup_error(error: &StoreError) -> String {
+fn list_whole_keys(parts: &ShareSet) -> ShardSet {
+    parts.iter().filter(|(_, share)| share.is_whole()).map(|(key, _)| *key).collect()
+}
+
+pub(super) fn describe_backup_error(error: &impl Display) -> String {
     format!("backup copies of layers cannot be stored: {error}")
 }
 

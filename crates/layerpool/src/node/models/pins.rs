@@ -25,6 +25,10 @@ impl ShardSupply {
         self.store.set_slice_pins(slice_pins.filter(|(.., share)| !share.is_whole()).collect());
         let chain_pins = chains.map(|(_, chain)| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
         self.store.set_backups(view.workload.as_ref().map(|workload| (workload.model, view.backup_shards.clone())));
+        let backup_slices = view.workload.iter().zip(view.backup_slices.get(&id));
+        let backup_slices = backup_slices
+            .flat_map(|(workload, slices)| slices.iter().map(|&(key, share)| (workload.model, key, share)));
+        self.store.set_backup_slices(backup_slices.collect());
         self.update_retention();
         let recorded_pins = self.list_recorded_models(&view).into_iter().map(|model| (model, ShardSet::new()));
         self.store.replace_pins(pins.chain(chain_pins).chain(recorded_pins).collect(), view.is_confirmed_by_leader);

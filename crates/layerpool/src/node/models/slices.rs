@@ -3,7 +3,11 @@
 use layerpool_engine::select_share_bytes;
 use layerpool_model::ModelHeader;
 use layerpool_store::SliceRequest;
-use layerpool_types::{Chain, NodeId, ShardSet};
+use layerpool_types::{Chain, NodeId, ShardSet, ShareSet};
+use std::sync::Arc;
+
+/// Bounds the size of a request.
+const MAX_PASS_SLICE_COUNT: usize = 12;
 
 /// The whole shards and the slices that the stages of `node` in `chain` load.
 pub fn list_required_parts(header: &ModelHeader, chain: &Chain, node: NodeId) -> (ShardSet, Vec<SliceRequest>) {
@@ -22,4 +26,18 @@ pub fn list_required_parts(header: &ModelHeader, chain: &Chain, node: NodeId) ->
         }
     }
     (keys, slices)
+}
+
+/// The requests for `slices`, which are no whole shards. A holder hashes all of one shard in one pass.
+pub(super) fn list_slice_requests(header: &ModelHeader, slices: &ShareSet) -> Vec<SliceRequest> {
+    let slices = Vec::from_iter(slices.iter().filter(|(key, _)| header.shards.contains_key(key)));
+    let mut requests = Vec::new();
+    for parts in slices.chunk_by(|left, right| left.0 == right.0).flat_map(|parts| parts.chunks(MAX_PASS_SLICE_COUNT)) {
+        let selections =
+            Arc::<[_]>::from_iter(parts.iter().map(|&&(key, share)| select_share_bytes(header, key, share)));
+        for (member_index, &&(key, share)) in parts.iter().enumerate() {
+            requests.push(SliceRequest { key, share, selections: selections.clone(), member_index });
+        }
+    }
+    requests
 }

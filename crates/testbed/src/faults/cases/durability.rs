@@ -67,7 +67,7 @@ pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
 }
 
 fn has_state(harness: &Harness) -> bool {
-    !matches!(&*harness.recorder.lock().preset, "sparse" | "indexed")
+    !matches!(&*harness.recorder.lock().preset, "sparse" | "divisible" | "indexed")
 }
 
 async fn send_turn(harness: &mut Harness, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
