@@ -7,11 +7,11 @@ use crate::{
     objective::Horizon,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
     policy::Proposal,
-    repair::build_shifting_hosts,
+    repair::{RepairGoal, build_shifting_hosts, repair_chain},
     replicas::search_plan,
     standby::list_usable_standbys,
 };
-use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, ShardKey, Stage};
 use std::collections::BTreeSet;
 
 /// Also keeps a proposal stable while its hops are measured.
@@ -23,6 +23,8 @@ const HORIZON_SECONDS: f64 = 900.0;
 const MIN_GAIN: f64 = 1.25;
 /// Running streams can move only to a standby of their plan, so one with this fraction of the best chain's tokens is preferred.
 const MIN_STANDBY_FRACTION: f64 = 0.7;
+/// A replacement reassigns at most this multiple of the slow node's layers. The margin lets a neighbor's cut shift.
+const MAX_MOVED_LAYER_RATIO: f64 = 1.5;
 
 #[derive(Clone, Debug, Default)]
 pub struct SlowdownSearch {
@@ -92,6 +94,14 @@ fn fits_beside(inputs: Inputs, chain: &Chain, layout: &ChainLayout) -> bool {
     })
 }
 
+/// Counts a member's share of each layer that `is_counted` on its node.
+fn count_layers<'a>(stages: impl IntoIterator<Item = &'a Stage>, is_counted: impl Fn(NodeId, u32) -> bool) -> f64 {
+    let count_stage_layers = |stage: &Stage| {
+        stage.share.get_fraction() * stage.get_layers().filter(|&layer| is_counted(stage.node, layer)).count() as f64
+    };
+    stages.into_iter().map(count_stage_layers).sum()
+}
+
 fn propose_replacement(
     context: &mut Context,
     (inputs, index): (Inputs, usize),
@@ -111,7 +121,20 @@ fn propose_replacement(
 
     let is_spare = |id| !used_nodes.contains(&id);
     let hosts = build_shifting_hosts(context, &Vec::from_iter(&current.chain.stages), &context.list_hosts(is_spare));
-    let best = search_plan(context, &hosts, slot_count).filter(|added| added.len() == 1).map(attach_tokens);
+    let moves_few_layers = |added: &Vec<ChainLayout>| {
+        let own_layer_count =
+            count_layers(current.chain.stages.iter().filter(|stage| stage.node == slow_node), |_, _| true);
+        let is_new = |node, layer| !context.is_assigned(node, ShardKey::Layer(layer));
+        matches!(&added[..], [layout] if layout.slot_count == slot_count
+            && count_layers(&layout.stages, is_new) <= MAX_MOVED_LAYER_RATIO * own_layer_count)
+    };
+    let best = search_plan(context, &hosts, slot_count).filter(moves_few_layers).map(attach_tokens);
+    let search_repair = || {
+        let mut remaining = context.clone();
+        remaining.lost_nodes.insert(slow_node);
+        let repair = repair_chain(&remaining, &layouts[0], &context.list_hosts(is_spare), RepairGoal::KeepSlots)?;
+        Some(vec![repair]).filter(moves_few_layers).map(attach_tokens)
+    };
     // A chain that needs this one's memory serves nobody until the running streams have ended.
     let prompt_best = best.as_ref().filter(|(_, added)| fits_beside(inputs, &current.chain, &added[0]));
     let min_standby_tokens = min_tokens.max(prompt_best.map_or(0.0, |(tokens, _)| MIN_STANDBY_FRACTION * tokens));
@@ -119,7 +142,7 @@ fn propose_replacement(
     standbys.retain(|chain| chain.slot_count == slot_count && Some(chain.epoch) <= current.stream_epoch);
     let standbys = standbys.into_iter().map(|chain| attach_tokens(vec![chain.into()]));
     let standby = standbys.filter(|(tokens, _)| *tokens > min_standby_tokens).max_by(|a, b| a.0.total_cmp(&b.0));
-    let (_, added) = standby.or(best.filter(|(tokens, _)| *tokens > min_tokens))?;
+    let (_, added) = standby.or_else(|| best.or_else(search_repair).filter(|(tokens, _)| *tokens > min_tokens))?;
     let reason = format!(
         "{} has become slow: predicted {:.1} instead of {:.1} tokens/s per session",
         inputs.pool.nodes.get(&slow_node)?.name,

@@ -318,3 +318,29 @@ fn slots_return_with_a_machine_that_has_failed_twice() {
         assert_eq!(simulation.count_slots(), simulation.workload.session_count, "{message}");
     }
 }
+
+#[test]
+fn slow_machine_among_twenty_is_replaced_by_moving_only_its_own_layers() {
+    let fleet: Fleet =
+        include_str!("../../../../fleets/twenty-machines.toml").replace("count = 5", "count = 6").parse().unwrap();
+    let mut simulation = Simulation::new(fleet, build_workload("studio", 6, 32_768));
+    simulation.run_until_active();
+    // Every machine generates its shards, so no transfer keeps the layers where they are.
+    (0..21).for_each(|index| simulation.pool.set_source(build_node_id(index), &simulation.workload));
+    let stages = &simulation.chains[0].chain.stages;
+    for slow in stages.iter().filter(|stage| stage.layer_count == 5).step_by(4) {
+        let mut pool = simulation.pool.clone();
+        pool.nodes
+            .entry(slow.node)
+            .and_modify(|node| node.speed = node.speed.map(|speed| speed.apply_cpu_share(Some(10))));
+        let inputs = Inputs { pool: &pool, ..simulation.get_inputs() };
+        let decision = SlowdownSearch::default().decide_changes(&simulation.state, 0, inputs, [slow.node].into());
+        let is_moved =
+            |(node, layer): &(_, u32)| !stages.iter().any(|old| old.node == *node && old.get_layers().contains(layer));
+        let layers = decision.changes[0].added[0]
+            .stages
+            .iter()
+            .flat_map(|stage| stage.get_layers().map(|layer| (stage.node, layer)));
+        assert!(layers.filter(is_moved).count() <= 7, "{:?}", decision.changes[0]);
+    }
+}
