@@ -30,6 +30,8 @@ pub struct ControlView {
     pub may_be_fork: bool,
     /// `None` while no leader is alive.
     pub leader: Option<NodeId>,
+    /// The generation and the Raft term of the committed state, which `leader` leads.
+    pub term: (u64, u64),
     pub voters: Vec<NodeId>,
     /// The voters to switch on. Empty while a leader is alive.
     pub missing_voters: Vec<NodeId>,
@@ -302,6 +304,7 @@ pub(crate) fn build_view(
         is_confirmed_by_leader,
         may_be_fork: state.version.generation > 0 || state.header.voters.iter_nodes().count() == 1,
         leader,
+        term: (state.version.generation, state.version.term),
         voters: state.header.voters.iter_nodes().collect(),
         missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
         active_epoch,

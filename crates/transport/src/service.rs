@@ -25,6 +25,7 @@ pub enum Service {
     Drafts,
     /// Changes to the options of the cluster's first model.
     StartOptions,
+    Jobs,
     /// The challenges and path probes of this crate.
     Transport,
 }

@@ -56,6 +56,8 @@ pub struct NodeFacts {
     pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,
     /// The recent requests of the chains that begin on this node.
     pub traffic: TrafficTotals,
+    /// This node stores jobs, or leads and has been asked for one.
+    pub has_jobs: bool,
     /// Of parallel reads from the data directory that bypass the operating system's cache. `None` until measured.
     pub disk_read_bytes_per_second: Option<u64>,
 }

@@ -47,6 +47,10 @@ define_id!(
     /// The hash by which the cluster knows an API key.
     KeyId, 16
 );
+define_id!(
+    /// The random identifier of a background response, a file or a batch.
+    JobId, 16
+);
 
 impl ContentHash {
     pub fn hash_bytes(bytes: &[u8]) -> Self {
