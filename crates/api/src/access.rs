@@ -234,7 +234,8 @@ pub async fn allow_cross_origin(request: Request, next: Next) -> Response {
     let response = if request.method() == Method::OPTIONS {
         let names = headers.get(header::ACCESS_CONTROL_REQUEST_HEADERS);
         let allowed_names = names.map(|names| [(header::ACCESS_CONTROL_ALLOW_HEADERS, names.clone())]);
-        let fixed = [(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"), (header::ACCESS_CONTROL_MAX_AGE, "7200")];
+        let fixed =
+            [(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE"), (header::ACCESS_CONTROL_MAX_AGE, "7200")];
         (StatusCode::NO_CONTENT, allowed_names, fixed).into_response()
     } else {
         next.run(request).await

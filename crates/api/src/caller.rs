@@ -2,22 +2,25 @@
 
 use crate::{AccessPolicy, SharedPrompts};
 use axum::http::HeaderMap;
-use layerpool_types::{CacheScope, KeyId};
+use layerpool_types::{CacheScope, JobId, KeyId};
+use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 
 /// Headers in which reverse proxies name their client.
 pub const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "x-forwarded-for", "x-real-ip"];
 
 /// One person or script, as far as the API can tell them apart. It holds no key, only hashes of it.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Caller {
     /// Shown to administrators.
     pub name: String,
     /// `None` for the machine's owner, whose access cannot be revoked.
     pub key_id: Option<KeyId>,
     /// See `GenerationRequest::cache_generation`.
+    #[serde(skip)]
     pub cache_generation: u64,
     /// Those that were published when the request arrived.
+    #[serde(skip)]
     pub shared_prompts: SharedPrompts,
     queue_key: u64,
     scope_key: [u8; 32],
@@ -68,13 +71,19 @@ impl Caller {
         Self { name: name.into(), key_id, ..self }
     }
 
-    /// Each `cache clear` starts new scopes, so no cache returns what a request that was running has put there.
-    pub fn apply_policy(mut self, policy: &AccessPolicy) -> Self {
-        let cache_generation = policy.cache_generation;
-        if cache_generation > 0 {
-            self.scope_key = blake3::keyed_hash(&self.scope_key, &cache_generation.to_le_bytes()).into();
-        }
-        Self { cache_generation, shared_prompts: policy.shared_prompts.clone(), ..self }
+    pub fn apply_policy(self, policy: &AccessPolicy) -> Self {
+        Self { cache_generation: policy.cache_generation, shared_prompts: policy.shared_prompts.clone(), ..self }
+    }
+
+    /// The caller as the job `id` stores it. It has a cache scope of its own, so that no disk has this one's.
+    pub fn derive_job_caller(&self, id: JobId) -> Self {
+        let scope_key = blake3::derive_key("layerpool job scope 1", &[&self.scope_key[..], &id.0].concat());
+        Self { scope_key, has_shared_key: false, ..self.clone() }
+    }
+
+    /// A batch uses none of the caller's shares of a node's limits, which its chats need.
+    pub fn derive_batch_caller(self) -> Self {
+        Self { queue_key: self.queue_key.rotate_left(1), ..self }
     }
 
     /// Requests with equal queue keys share one turn in the queue, and one share of the node's limits.
@@ -86,8 +95,18 @@ impl Caller {
     ///
     /// It is equal on every node, and cannot be computed without the caller's key.
     pub fn derive_cache_scope(&self, labels: &[Option<String>]) -> CacheScope {
-        let labels = labels.iter().map(|label| label.as_deref().unwrap_or_default().as_bytes());
-        CacheScope(hash_parts(&self.scope_key, labels))
+        // Each `cache clear` starts new scopes, so no cache returns what a request that was running has put there.
+        CacheScope(match self.cache_generation {
+            0 => hash_labels(&self.scope_key, labels),
+            generation => {
+                hash_labels(blake3::keyed_hash(&self.scope_key, &generation.to_le_bytes()).as_bytes(), labels)
+            }
+        })
+    }
+
+    /// Identifies the cache scope as the owner of jobs. It outlasts `cache clear`, and does not reveal the scope.
+    pub fn derive_job_owner(&self, labels: &[Option<String>]) -> [u8; 32] {
+        blake3::derive_key("layerpool job owner 1", &hash_labels(&self.scope_key, labels))
     }
 
     /// Whether another person can enter the scope of a request with `cache_salt`. The other labels are no secrets, and an
@@ -99,6 +118,10 @@ impl Caller {
 
 fn list_forwarders(headers: &HeaderMap) -> Vec<&[u8]> {
     FORWARDING_HEADERS.iter().flat_map(|&name| headers.get_all(name)).map(|value| value.as_bytes()).collect()
+}
+
+fn hash_labels(key: &[u8; 32], labels: &[Option<String>]) -> [u8; 32] {
+    hash_parts(key, labels.iter().map(|label| label.as_deref().unwrap_or_default().as_bytes()))
 }
 
 /// Each part is prefixed with its length, so that different lists never have the same encoding.

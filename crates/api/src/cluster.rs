@@ -37,6 +37,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// The totals of all nodes that answer, and whether all have.
     async fn fetch_key_usage(&self) -> (UsageByKey, bool);
 
+    /// Without it, the API refuses background responses, files and batches.
+    fn get_job_service(&self) -> Option<Arc<layerpool_jobs::JobService>> {
+        None
+    }
+
     /// The part of this node's memory budget that no plan may assign.
     fn get_headroom_bytes(&self) -> u64;
 }

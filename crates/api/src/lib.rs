@@ -23,6 +23,7 @@ mod generation;
 mod grammar_queue;
 mod intake;
 mod item_cache;
+mod jobs;
 mod keep_alive;
 mod key_format;
 mod key_usage;

@@ -69,6 +69,13 @@ struct Prompt {
     grammar: Option<String>,
 }
 
+impl Request {
+    /// Whether it means something else to another model.
+    pub fn has_token_ids(&self) -> bool {
+        matches!(self.input, Input::Tokens(_)) || !self.sampling.logit_bias.is_empty()
+    }
+}
+
 /// These methods block while they tokenize.
 impl Request {
     pub fn count_prompt_tokens(mut self, images: &RequestImages, model: &ServedModel) -> Result<usize, ApiError> {

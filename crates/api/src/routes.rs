@@ -38,12 +38,13 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Opt
             crate::markdown::build_route().route_layer(from_fn_with_state(state.clone(), admit_chat_body)),
         )
         .merge(crate::shared_prompts::build_router(state))
+        .merge(crate::jobs::build_router())
         .route("/cluster/requests", get(request_list::list_requests))
         .route("/cluster/sharing", get(get_sharing))
         .route("/metrics", get(metrics::get_metrics))
         .route_layer(from_fn_with_state(state.clone(), require_confirmed_key))
         // A generation request waits longer for the confirmation, as an open request.
-        .merge(protocols::build_router(state))
+        .merge(protocols::build_router())
         .route_layer(from_fn(require_chat_permission));
     if let Some(share_router) = share_router {
         let admin_router = share_router

@@ -76,6 +76,7 @@ async fn start_server(
         files,
     });
     state.item_cache.follow_cache_generation(state.policy.clone());
+    crate::jobs::start_service(&state);
     let exposure = if listen.ip().is_loopback() && !requires_key { Exposure::Loopback } else { Exposure::Network };
     let router = build_router(&state, exposure, Some(Sharing::start_service(state.clone()).await.build_router()));
     let listener = bind_socket(listen).and_then(|socket| {

@@ -49,7 +49,7 @@ pub struct JobService {
     store: watch::Sender<Option<Arc<JobStore>>>,
     /// As `MemberFacts::has_jobs`. A cluster without jobs has no sessions and no timers.
     has_jobs: watch::Sender<bool>,
-    requests: Mutex<mpsc::Receiver<(Arc<JobStore>, Connection)>>,
+    requests: Mutex<mpsc::Receiver<Connection>>,
 }
 
 impl JobService {
@@ -89,13 +89,17 @@ impl JobService {
         Ok((connection, async move { _ = views.wait_for(|view| view.leadership != Some(leadership)).await.is_ok() }))
     }
 
-    pub async fn accept_request(&self) -> Option<(Arc<JobStore>, Connection)> {
+    pub async fn accept_request(&self) -> Option<Connection> {
         self.requests.lock().await.recv().await
     }
 
     /// Waits until other disks have the records of `node`, and returns how many they still lack after a timeout.
     pub async fn wait_for_copies(&self, node: NodeId) -> Result<usize, StoreError> {
-        if !*self.has_jobs.borrow() && !self.views.borrow().members.values().any(|facts| facts.has_jobs) {
+        let may_have_records = match node == self.transport.get_node_id() {
+            true => self.disk.has_records(),
+            false => *self.has_jobs.borrow() || self.views.borrow().members.values().any(|facts| facts.has_jobs),
+        };
+        if !may_have_records {
             return Ok(0);
         }
         let (mut connection, _) = self.connect_to_primary(Purpose::Departure(node)).await?;
@@ -127,7 +131,7 @@ impl JobService {
         is_primary.then_some(connection).ok_or_else(|| io::Error::other("the node does not lead in this term"))
     }
 
-    async fn accept_connections(self: Arc<Self>, requests: mpsc::Sender<(Arc<JobStore>, Connection)>) {
+    async fn accept_connections(self: Arc<Self>, requests: mpsc::Sender<Connection>) {
         let mut connections = self.transport.listen_for_service(Service::Jobs);
         while let Some(connection) = connections.recv().await {
             tokio::spawn(self.clone().serve_connection(connection, requests.clone()));
@@ -137,7 +141,7 @@ impl JobService {
     async fn serve_connection(
         self: Arc<Self>,
         mut connection: Connection,
-        requests: mpsc::Sender<(Arc<JobStore>, Connection)>,
+        requests: mpsc::Sender<Connection>,
     ) -> io::Result<()> {
         let (term, purpose): (Term, Purpose) = receive_message(&mut connection).await?;
         let store = self.store.borrow().clone().filter(|store| store.term == term);
@@ -146,7 +150,7 @@ impl JobService {
         self.announce_jobs();
         match purpose {
             Purpose::Session => store.run_session(connection).await,
-            Purpose::Request => requests.send((store, connection)).await.map_err(|_| io::ErrorKind::BrokenPipe.into()),
+            Purpose::Request => requests.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into()),
             Purpose::Departure(node) => {
                 send_message(&mut connection, &store.wait_for_copies(node, COPY_TIMEOUT).await.ok()).await
             }

@@ -109,9 +109,14 @@ impl JobStore {
         records.filter(|record| is_selected(record)).cloned().collect()
     }
 
-    /// The same for the active records, without visiting the others.
-    pub fn list_active_records(&self) -> Vec<Arc<Record>> {
-        self.state.lock().primary.iter_active().cloned().collect()
+    /// The same for one id.
+    pub fn get_record(&self, id: JobId) -> Option<Arc<Record>> {
+        self.state.lock().primary.get_confirmed(id).cloned()
+    }
+
+    /// Of the records whose confirmed version is active.
+    pub fn list_active_ids(&self) -> Vec<JobId> {
+        self.state.lock().primary.iter_active().map(|record| record.id).collect()
     }
 
     /// Changes whenever a record may have.
@@ -207,9 +212,9 @@ impl JobStore {
         Ok(bytes)
     }
 
-    /// Returns when this node is no longer the primary.
-    pub async fn wait_for_end(&self) {
-        self.end.cancelled().await;
+    /// Runs `task` until this node is no longer the primary.
+    pub fn run_during_term<F: Future>(&self, task: F) -> impl Future<Output = Option<F::Output>> + use<F> {
+        self.end.clone().run_until_cancelled_owned(task)
     }
 
     pub(crate) async fn write_part(&self, bytes: &[u8]) -> Result<(Part, PartLease), StoreError> {

@@ -113,16 +113,16 @@ class LocalCluster(contextlib.ExitStack):
         super().__init__()
         self.directory, self.nodes = directory, {}
 
-    def start_process(self, *arguments, **options):
-        command = [LAYERPOOL, *map(str, arguments), "--api-listen", "127.0.0.1:0"]
+    def start_process(self, *arguments, wrapper=(), **options):
+        command = [*wrapper, LAYERPOOL, *map(str, arguments), "--api-listen", "127.0.0.1:0"]
         process = self.enter_context(subprocess.Popen(command, text=True, **options))
         self.callback(process.kill)
         return process
 
-    def start_node(self, name, *arguments):
+    def start_node(self, name, *arguments, listen="127.0.0.1:0", wrapper=()):
         directory, log = self.directory / name, self.enter_context((self.directory / f"{name}.log").open("a"))
-        options = ["--no-discovery", "--listen", "127.0.0.1:0", "--threads", 1, "--data-dir", directory, "--name", name]
-        process = self.start_process("up", *options, *arguments, stdout=log, stderr=log)
+        options = ["--no-discovery", "--listen", listen, "--threads", 1, "--data-dir", directory, "--name", name]
+        process = self.start_process("up", *options, *arguments, wrapper=wrapper, stdout=log, stderr=log)
         wait_until(lambda: process.poll() is not None or run_command(directory, "invite"))
         assert process.poll() is None, (self.directory / f"{name}.log").read_text()
         self.nodes[name] = Server(process, f"http://{(directory / 'api-address').read_text().strip()}", directory)

@@ -18,11 +18,17 @@ impl Choices {
     /// `completions` is not empty. All get the id of the first.
     pub fn new(mut completions: Vec<Completion>) -> Self {
         let (id, created_unix_seconds) = (completions[0].id.clone(), completions[0].created_unix_seconds);
-        for (index, completion) in completions.iter_mut().enumerate() {
-            (completion.id, completion.created_unix_seconds) = (id.clone(), created_unix_seconds);
-            completion.choice_index = index;
-        }
+        completions.iter_mut().enumerate().for_each(|(index, completion)| completion.choice_index = index);
         Self { open_indexes: (0..completions.len()).collect(), completions, current_index: 0 }
+            .with_id(&id, created_unix_seconds)
+    }
+
+    /// The client must not have known `id` when it wrote the request.
+    pub fn with_id(mut self, id: &str, created_unix_seconds: u64) -> Self {
+        for completion in &mut self.completions {
+            (completion.id, completion.created_unix_seconds) = (id.to_owned(), created_unix_seconds);
+        }
+        self
     }
 
     /// The one that the latest update belongs to.

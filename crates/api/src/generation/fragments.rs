@@ -69,6 +69,10 @@ impl FragmentList {
         self.clone().encode_chunks().fold(0, async |byte_count, chunk| byte_count + chunk.len()).await
     }
 
+    pub async fn encode_bytes(self) -> Vec<u8> {
+        self.encode_chunks().map(Vec::from).concat().await
+    }
+
     pub fn encode_chunks(self) -> impl Stream<Item = Bytes> {
         let Self { fragments, model } = self;
         stream::iter(fragments).flat_map(move |(fragment, tokens)| match fragment {

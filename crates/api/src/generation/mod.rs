@@ -12,7 +12,7 @@ mod resubmission;
 mod stop;
 
 pub use choices::Choices;
-pub use completion::{Completion, Output, StopReason, ToolCall};
-pub use fragments::{ElementBuilder, Fragment};
-pub use response::{Encoder, StreamFormat, build_response};
+pub use completion::{Completion, Output, StopReason, ToolCall, Update};
+pub use fragments::{ElementBuilder, Fragment, FragmentList};
+pub use response::{Encoder, StreamFormat, build_response, collect_response};
 pub use resubmission::{BodyParser, Resubmission};

@@ -6,7 +6,7 @@ use super::fragments::{Fragment, FragmentList};
 use crate::error::{ApiError, convert_failure};
 use crate::keep_alive::{KEEP_ALIVE_INTERVAL, UNBUFFERED_HEADER, send_line_feeds_until};
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -34,6 +34,10 @@ impl StreamFormat {
             Self::ServerSentEvents => "text/event-stream",
             Self::JsonLines => "application/x-ndjson",
         }
+    }
+
+    pub fn build_headers(self) -> [(HeaderName, &'static str); 3] {
+        [(header::CONTENT_TYPE, self.get_content_type()), (header::CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER]
     }
 
     /// SDKs skip comments, so every protocol can carry them. `value` is JSON.
@@ -106,13 +110,8 @@ async fn build_streamed_response<E: Encoder>(choices: Choices, encoder: E) -> Re
         };
         Some((events.build_fragments(text), (!is_last).then_some(events)))
     });
-    let headers = [
-        (header::CONTENT_TYPE, E::STREAM_FORMAT.get_content_type()),
-        (header::CACHE_CONTROL, "no-cache"),
-        UNBUFFERED_HEADER,
-    ];
     let texts = stream::iter([first_text]).chain(later_texts).flat_map(FragmentList::encode_chunks);
-    Ok((headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
+    Ok((E::STREAM_FORMAT.build_headers(), Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
 }
 
 /// Silence is measured on the encoder's text, since a token can add none: in a call, or in omitted reasoning.
@@ -201,7 +200,8 @@ struct WholeResponse<'a, Fields> {
     chains: &'a [ChainUse],
 }
 
-async fn collect_response(mut choices: Choices, mut encoder: impl Encoder) -> Result<FragmentList, ApiError> {
+/// The JSON of a whole response. Output that `encoder` has already encoded is part of it.
+pub async fn collect_response(mut choices: Choices, mut encoder: impl Encoder) -> Result<FragmentList, ApiError> {
     let mut outputs = Vec::from_iter(choices.get_completions().iter().map(|_| Output::default()));
     while !choices.has_ended() {
         if let Update::Output(output) = choices.receive_update().await? {

@@ -7,7 +7,7 @@ use crate::error::ApiError;
 use crate::intake::{RequestSize, resolve_and_parse_body};
 use crate::model_name::read_model_name;
 use crate::open_requests::OpenRequest;
-use crate::request::{Input, Request, ValidRequest};
+use crate::request::{Request, ValidRequest};
 use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
 use axum::body::Bytes;
@@ -69,13 +69,9 @@ impl Resubmission {
         let (parse_body, caller) = (self.parse_body.clone(), self.caller.clone());
         let permit = state.body_queues.acquire_permit(caller.get_queue_key(), Some(body_bytes as u64)).await?;
         let validate_body = move |body: &ResolvedBody, model: Arc<ServedModel>, caller: &Caller| {
-            let earlier_request = parse_body(&body.json, &earlier.model, caller)?;
-            let has_token_ids =
-                matches!(earlier_request.input, Input::Tokens(_)) || !earlier_request.sampling.logit_bias.is_empty();
-            if has_token_ids && model.hash != earlier.model.hash {
+            if parse_body(&body.json, &earlier.model, caller)?.has_token_ids() && model.hash != earlier.model.hash {
                 return Err(GenerationError::ModelChanged.into());
             }
-            drop(earlier_request);
             let mut request = parse_body(&body.json, &model, caller)?;
             (request.seed, request.sampling.seed) = earlier.seed;
             request.validate_request(body, model, caller)

@@ -59,11 +59,11 @@ impl RequestSize {
     }
 }
 
-/// `parse_body` validates and tokenizes, on a thread that may block.
+/// `parse_body` validates and tokenizes, on a thread that may block. A job has no `connection`.
 pub async fn receive_request<T: Send + 'static>(
     state: &ApiState,
     caller: &Caller,
-    connection: &Connection,
+    connection: Option<&Connection>,
     (body, use_case, syntax): (Body, ModelUse, AttachmentSyntax),
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
@@ -152,7 +152,7 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
 async fn admit_request<'a>(
     state: &'a ApiState,
     caller: &Caller,
-    connection: &Connection,
+    connection: Option<&Connection>,
     use_case: ModelUse,
     body_bytes: Option<u64>,
 ) -> Result<(RequestTracker, BodyPermit<'a>), ApiError> {
@@ -162,7 +162,7 @@ async fn admit_request<'a>(
         result => result,
     };
     let mut tracker = state.activity.track_request(request?);
-    connection.attach_request(tracker.request.clone());
+    connection.inspect(|connection| connection.attach_request(tracker.request.clone()));
     confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
     // The limit of the body depends on the model's context. `select_model` reports the error.
     _ = state.backend.wait_for_model().await;

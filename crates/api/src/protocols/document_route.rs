@@ -22,7 +22,7 @@ pub async fn extract_document_text(
     let (response, mut tracker) = receive_request(
         &state,
         &caller,
-        &connection,
+        Some(&connection),
         (body, ModelUse::Generation, crate::attachments::AttachmentSyntax::Parts),
         |body, _, _| {
             let fields = super::body::parse_body(&body.json)?;

@@ -76,21 +76,21 @@ struct OllamaEmbeddings {
 
 pub fn build_route(format: EmbeddingFormat) -> MethodRouter<Arc<ApiState>> {
     post(move |State(state), Extension(caller), Extension(connection), body| {
-        create_embeddings(format, state, caller, connection, body)
+        create_embeddings(format, state, caller, Some(connection), body)
     })
 }
 
-async fn create_embeddings(
+pub async fn create_embeddings(
     format: EmbeddingFormat,
     state: Arc<ApiState>,
     caller: Caller,
-    connection: Arc<Connection>,
+    connection: Option<Arc<Connection>>,
     body: Body,
 ) -> Result<Response, ApiError> {
     let ((request, name), mut tracker) = receive_request(
         &state,
         &caller,
-        &connection,
+        connection.as_deref(),
         (body, ModelUse::Embedding, AttachmentSyntax::Parts),
         move |body, model, _| {
             let name = model.build_resolved_name(&body.json);

@@ -10,35 +10,40 @@ mod document_route;
 mod embeddings;
 mod exact_arguments;
 mod fields;
+mod job_requests;
 mod messages;
 mod models;
 mod ollama;
 mod parameters;
+mod parsed_request;
 mod responses;
 mod result_parts;
 
-pub use body::replace_lone_surrogates;
+pub use blocks::encode_named_event;
+pub use body::{parse_body, replace_lone_surrogates};
+pub use fields::Fields;
+pub use job_requests::{BatchEndpoint, EarlierModel, run_batch_request, start_background_response};
+pub use parsed_request::ParsedRequest;
+pub use responses::ResponseEncoder;
 use responses::Responses;
 
 use crate::attachments::AttachmentSyntax;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{BodyParser, Choices, Completion, Encoder, Resubmission, build_response};
+use crate::generation::Encoder;
 use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
-use crate::open_requests::OutputCharge;
 use crate::request::Request;
 use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
 use axum::body::Body;
 use axum::extract::{Extension, State};
-use axum::http::header;
+use axum::http::{Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use embeddings::EmbeddingFormat;
-use fields::Fields;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -55,11 +60,11 @@ trait Protocol: Clone + Send + Sync + 'static {
     ) -> Result<(Request, Self::Encoder), ApiError>;
 }
 
-pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
+pub fn build_router() -> Router<Arc<ApiState>> {
     Router::new()
         .route("/v1/chat/completions", serve_protocol(completions::Endpoint::Chat))
         .route("/v1/completions", serve_protocol(completions::Endpoint::Text))
-        .route("/v1/responses", serve_protocol(Responses { item_cache: state.item_cache.clone() }))
+        .route("/v1/responses", post(create_response))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
         .route("/v1/embeddings", embeddings::build_route(EmbeddingFormat::OpenAi))
@@ -81,7 +86,10 @@ fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
         move |State(state): State<Arc<ApiState>>,
               Extension(caller): Extension<Caller>,
               Extension(connection): Extension<Arc<Connection>>,
-              body: Body| async move { generate_response(protocol, &state, &caller, &connection, body).await },
+              body: Body| async move {
+            let request = ParsedRequest::receive_body(protocol, &state, &caller, Some(&connection), body).await?;
+            request.generate_response(&state).await
+        },
     )
 }
 
@@ -103,61 +111,19 @@ fn replace_body(body: Value, mut response: Response) -> Response {
     response.map(|_| body.to_string().into())
 }
 
-async fn generate_response<P: Protocol>(
-    protocol: P,
-    state: &Arc<ApiState>,
-    caller: &Caller,
-    connection: &Connection,
+async fn create_response(
+    State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
+    uri: Uri,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let later_protocol = protocol.clone();
-    let parse_body: BodyParser = Arc::new(move |bytes, model, caller| {
-        Ok(later_protocol.parse_request(body::parse_body(bytes)?, model, caller)?.0)
-    });
-    let ((request, encoder, body), tracker) = receive_request(
-        state,
-        caller,
-        connection,
-        (body, ModelUse::Generation, P::ATTACHMENT_SYNTAX),
-        move |body, model, caller| {
-            let (request, encoder) = protocol.parse_request(body::parse_body(&body.json)?, &model, caller)?;
-            let request = request.validate_request(body, model, caller)?;
-            let size = RequestSize::new(&request, encoder.count_retained_bytes() + body.original.len())?;
-            Ok(((request, encoder, body.original.clone()), size))
-        },
-    )
-    .await?;
-    let (encoder_bytes, mut trackers) = (encoder.count_retained_bytes(), vec![tracker]);
-    for _ in 1..encoder.count_choices() {
-        let open_request = state.open_requests.open_request(caller, state.capacity.request_count)?;
-        RequestSize::new(&request, body.len())?.charge_request(state, &open_request)?;
-        open_request.record_model_name(&request.model.name);
-        trackers.push(state.activity.track_request(open_request));
+    let protocol = Responses { item_cache: state.item_cache.clone() };
+    let request = ParsedRequest::receive_body(protocol, &state, &caller, Some(&connection), body).await?;
+    match request.encoder.is_background {
+        true => crate::jobs::submit_response(&state, request, &uri).await,
+        false => request.generate_response(&state).await,
     }
-    let requests = std::iter::repeat_n(request, trackers.len());
-    let completions = requests.zip(trackers).zip(0..).map(|((mut request, tracker), choice_index)| {
-        request.generation.sampling.seed = request.generation.sampling.seed.wrapping_add(choice_index);
-        // The check is part of the response, so that a stream sends keep-alives while it waits.
-        let check = state.grammar_queue.clone().check_grammar(&request);
-        let (backend, model, generation) =
-            (state.backend.clone(), request.model.get_binding(), request.generation.clone());
-        let events = async move { check.await.map(|()| backend.start_generation(model, generation)) };
-        let charge =
-            OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
-        let (state, caller, body, parse_body) = (state.clone(), caller.clone(), body.clone(), parse_body.clone());
-        let resubmission = Resubmission {
-            state,
-            caller,
-            body,
-            parse_body,
-            attachment_syntax: P::ATTACHMENT_SYNTAX,
-            encoder_bytes,
-            attempt_count: 0,
-        };
-        Completion::new(request, events, tracker, charge, resubmission)
-    });
-    let choices = Choices::new(completions.collect());
-    build_response(choices, encoder).await
 }
 
 /// Also answers for a prompt that exceeds the context.
@@ -170,7 +136,7 @@ async fn count_message_tokens(
     let result = receive_request(
         &state,
         &caller,
-        &connection,
+        Some(&connection),
         (body, ModelUse::Generation, AttachmentSyntax::Parts),
         |body, model, caller| {
             let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;

@@ -9,6 +9,7 @@ use super::{
     MIN_ID_PREFIX_LENGTH,
     access::{SecondCopy, wait_for_second_copy},
     context::NodeContext,
+    jobs::{JOB_LOSS_REMEDY, describe_job_loss, format_job_warning},
     names::{DisplayNames, is_removed},
 };
 use anyhow::{Context, bail, ensure};
@@ -47,6 +48,10 @@ pub async fn remove_member(
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
     let is_repeated = is_removed(&context.get_view(), &id);
     let loss = describe_shard_loss(context, id).filter(|_| is_forced && !is_repeated);
+    let job_loss = if is_repeated { None } else { describe_job_loss(context, id).await };
+    if let Some(loss) = job_loss.as_ref().filter(|_| !is_forced) {
+        bail!("{name} was not removed: {loss}. {JOB_LOSS_REMEDY}; `--force` removes it regardless");
+    }
     if is_forced || is_repeated {
         if keeps_keys {
             created_keys::keep_keys(context, id).await.context("no machine was removed")?;
@@ -72,7 +77,7 @@ pub async fn remove_member(
     Ok(format!(
         "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}\
          {key_warning}",
-        format_loss_warning(loss)
+        format_loss_warning(loss) + &format_job_warning(job_loss)
     ))
 }
 

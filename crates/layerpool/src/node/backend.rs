@@ -248,6 +248,10 @@ impl Cluster for Node {
         self.requests.fetch_key_usage().await
     }
 
+    fn get_job_service(&self) -> Option<Arc<layerpool_jobs::JobService>> {
+        Some(self.context.jobs.clone())
+    }
+
     fn get_headroom_bytes(&self) -> u64 {
         let budget_bytes = self.owner.watch_limits().borrow().budget_bytes;
         budget_bytes - layerpool_planner::get_usable_bytes(budget_bytes)

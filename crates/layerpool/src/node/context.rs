@@ -3,6 +3,7 @@
 use super::data_directory::DataDirectory;
 use anyhow::Context;
 use layerpool_control::{ChainView, Control, ControlView, DeploymentView, StoredState};
+use layerpool_jobs::{Disk, JobService};
 use layerpool_membership::{MemberMap, Membership, MembershipConfig, has_always_been_alone};
 use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
 use layerpool_types::{Chain, NodeFacts, NodeId, ShardKey, ShardSet, Share, Stage, WorkerReport};
@@ -18,15 +19,17 @@ pub struct NodeContext {
     pub transport: Transport,
     pub membership: Membership,
     pub control: Control,
+    pub jobs: Arc<JobService>,
     pub wait_notices: Arc<super::name_confirmation::WaitNotices>,
 }
 
 impl NodeContext {
-    /// Starts the transport, gossip with `facts`, and the control plane, which sends `reports` to the leader.
+    /// Starts the transport, gossip with `facts`, the control plane, which sends `reports` to the leader, and the jobs' store.
     pub async fn connect_to_cluster(
         data_directory: DataDirectory,
         credentials: ClusterCredentials,
         facts: NodeFacts,
+        job_disk: Arc<Disk>,
         reports: watch::Receiver<WorkerReport>,
     ) -> anyhow::Result<Self> {
         let (path, settings) = (data_directory.get_path().to_owned(), data_directory.get_settings());
@@ -63,6 +66,7 @@ impl NodeContext {
         tokio::spawn(store_rotated_secrets(transport.watch_admission(), credentials, path));
         Ok(Self {
             data_directory: Arc::new(data_directory),
+            jobs: super::jobs::start_service(job_disk, &transport, &membership, &control),
             transport,
             membership,
             control,

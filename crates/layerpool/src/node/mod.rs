@@ -14,6 +14,7 @@ mod doctor;
 mod draft_status;
 mod exchanges;
 mod fetch_check;
+mod jobs;
 mod key_usage;
 mod ledger;
 mod metadata;
@@ -112,6 +113,7 @@ impl Node {
         store.set_disk_budget(disk_budget_bytes);
         store.attach_cache(Arc::new(page_cache::PageDisk(page_store.clone())));
         let has_model_request = settings.models.unfinished_start.is_some();
+        let job_disk = layerpool_jobs::Disk::open_directory(&path.join("jobs"));
         let facts = NodeFacts {
             name: settings.get_name(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -122,6 +124,7 @@ impl Node {
             availability: Availability::Available,
             model_preparation: None,
             has_model_request,
+            has_jobs: job_disk.has_records(),
             storage: StorageFacts { is_opening_source: true, ..StorageFacts::default() },
             has_unloaded_stage: true,
             disk_read_bytes_per_second: disk_speed::measure_disk_rate(&path, budget_bytes),
@@ -129,7 +132,8 @@ impl Node {
             ..NodeFacts::default()
         };
         let reports = watch::Sender::default();
-        let context = NodeContext::connect_to_cluster(data_directory, credentials, facts, reports.subscribe()).await?;
+        let context =
+            NodeContext::connect_to_cluster(data_directory, credentials, facts, job_disk, reports.subscribe()).await?;
 
         let transport = &context.transport;
         tokio::spawn(context.data_directory.clone().retry_failed_writes());

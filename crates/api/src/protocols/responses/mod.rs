@@ -1,4 +1,4 @@
-//! OpenAI's `/v1/responses`, without stored responses or conversations.
+//! OpenAI's `/v1/responses`, without conversations. Only `crate::jobs` stores responses.
 
 mod response;
 mod tools;
@@ -13,7 +13,7 @@ use crate::item_cache::ItemCache;
 use crate::request::{ParameterNames, Request};
 use layerpool_chat::has_unfinished_call;
 use layerpool_types::CacheScope;
-use response::ResponseEncoder;
+pub use response::ResponseEncoder;
 use serde_json::{Value, json};
 use std::collections::HashSet;
 use tools::ToolList;
@@ -29,7 +29,7 @@ const ITEM_TYPES: [&str; 7] = [
     "custom_tool_call_output",
 ];
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Responses {
     pub item_cache: ItemCache,
 }
@@ -45,17 +45,24 @@ impl Protocol for Responses {
     ) -> Result<(Request, ResponseEncoder), ApiError> {
         refuse_unimplemented_parameters(&mut fields)?;
         let labels = ["user", "safety_identifier", "cache_salt"];
-        let scope = caller.derive_cache_scope(&labels.map(|name| fields.get_value(name).as_str().map(str::to_owned)));
+        let labels = labels.map(|name| fields.get_value(name).as_str().map(str::to_owned));
+        let scope = caller.derive_cache_scope(&labels);
+        let is_background = fields.take_optional("background")?.unwrap_or(false);
         let keeps_items = fields.take_optional("store")?.unwrap_or(true);
         let mut encoder = ResponseEncoder::new(
             &fields,
-            keeps_items.then(|| (self.item_cache.clone(), caller.get_queue_key(), scope)),
+            (keeps_items && !is_background).then(|| (self.item_cache.clone(), caller.get_queue_key(), scope)),
         );
+        if is_background {
+            (encoder.is_background, encoder.is_stored, encoder.scope_labels) = (true, keeps_items, labels);
+        }
+        // Another node may run a background request, and has none of this one's items.
+        let protocol = if is_background { &Self::default() } else { self };
         let mut text = fields.take_object_or_empty("text")?;
         let mut reasoning = fields.take_object_or_empty("reasoning")?;
         let mut tools = ToolList::default();
         tools.take_tools(&mut fields)?;
-        let (mut messages, boundaries) = self.take_messages(&mut fields, scope, &mut tools)?;
+        let (mut messages, boundaries) = protocol.take_messages(&mut fields, scope, &mut tools)?;
         if reasoning.get_value("context") == "current_turn" {
             remove_earlier_reasoning(&mut messages);
         }
@@ -150,14 +157,14 @@ fn refuse_unimplemented_parameters(fields: &mut Fields) -> Result<(), ApiError> 
         ["previous_response_id", "conversation"].into_iter().find(|name| !fields.get_value(name).is_null())
     {
         return Err(
-            fields.build_unsupported_error(name, "responses are not stored; send the whole conversation as input")
+            fields.build_unsupported_error(name, "conversations are not stored; send the whole conversation as input")
         );
     }
     let included_fields: Vec<String> = fields.take_optional("include")?.unwrap_or_default();
     if included_fields.iter().any(|name| name == "message.output_text.logprobs") {
         return Err(fields.build_unsupported_error("include", "log-probabilities need /v1/chat/completions"));
     }
-    let neutral_values = [("background", json!(false)), ("truncation", json!("disabled")), ("top_logprobs", json!(0))];
+    let neutral_values = [("truncation", json!("disabled")), ("top_logprobs", json!(0))];
     neutral_values.iter().try_for_each(|(name, value)| fields.require_neutral(name, value))
 }
 

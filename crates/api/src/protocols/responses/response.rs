@@ -8,6 +8,7 @@ use crate::generation::{Completion, Encoder, Fragment, Output, StopReason};
 use crate::item_cache::ItemCache;
 use crate::protocols::blocks::{Block, BlockEvent, BlockKind, append_output, encode_named_event};
 use crate::protocols::fields::Fields;
+use crate::request::ValidRequest;
 use layerpool_types::CacheScope;
 use serde_json::{Value, json};
 
@@ -22,11 +23,16 @@ pub struct ResponseEncoder {
     /// With the caller's queue key and scope.
     item_cache: Option<(ItemCache, u64, CacheScope)>,
     pub tool_identities: ToolIdentities,
+    pub is_background: bool,
+    /// This and the `user`, `safety_identifier` and `cache_salt` are set only for a background response.
+    pub is_stored: bool,
+    pub scope_labels: [Option<String>; 3],
     blocks: Vec<Block>,
     /// Of the last block, until it ends.
     open_item_id: Option<String>,
     status: &'static str,
-    sequence_number: u64,
+    /// Of the next event.
+    pub sequence_number: u64,
 }
 
 impl Encoder for ResponseEncoder {
@@ -56,10 +62,7 @@ impl Encoder for ResponseEncoder {
     /// OpenAI's SDKs raise an exception only for an event that has the field `error`.
     fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String {
         self.status = "failed";
-        let mut data = error.build_body();
-        for name in ["code", "message", "param"] {
-            data[name] = data["error"][name].clone();
-        }
+        let data = Self::build_error_event(error.build_body());
         let mut response = self.build_response(completion);
         response["error"] = json!({"code": "server_error", "message": error.message});
         self.encode_event("error", data) + &self.encode_event("response.failed", json!({"response": response}))
@@ -111,11 +114,33 @@ impl ResponseEncoder {
             echoed_values,
             item_cache,
             tool_identities: ToolIdentities::new(),
+            is_background: false,
+            is_stored: false,
+            scope_labels: Default::default(),
             blocks: Vec::new(),
             open_item_id: None,
             status: "in_progress",
             sequence_number: 0,
         }
+    }
+
+    /// The data of the event `error`, from the body of an HTTP error.
+    pub fn build_error_event(mut body: Value) -> Value {
+        for name in ["code", "message", "param"] {
+            body[name] = body["error"][name].clone();
+        }
+        body
+    }
+
+    /// The response of a background request that has not started.
+    pub fn build_queued_response(&self, id: &str, created_unix_seconds: u64, request: &ValidRequest) -> Value {
+        let mut response = self.build_empty_response(id, created_unix_seconds, request);
+        for (name, value) in self.echoed_names.iter().zip(&self.echoed_values) {
+            if let Fragment::Text(text) = value {
+                response[name] = serde_json::from_slice(text).unwrap_or_default();
+            }
+        }
+        response
     }
 
     fn encode_event(&mut self, name: &str, mut data: Value) -> String {
@@ -207,6 +232,25 @@ impl ResponseEncoder {
             .unwrap_or_else(|| ToolIdentity { name: name.clone(), ..Default::default() })
     }
 
+    fn build_empty_response(&self, id: &str, created_unix_seconds: u64, request: &ValidRequest) -> Value {
+        json!({
+            "id": format!("resp_{id}"),
+            "object": "response",
+            "created_at": created_unix_seconds,
+            "model": request.model.name,
+            "status": "queued",
+            "error": null,
+            "incomplete_details": null,
+            "output": [],
+            "usage": null,
+            "background": self.is_background,
+            "store": self.is_stored,
+            "system_fingerprint": null,
+            "plan_hash": null,
+            "seed": request.seed,
+        })
+    }
+
     fn build_response(&self, completion: &Completion) -> Value {
         let usage = json!({
             "input_tokens": completion.prompt_token_count,
@@ -215,21 +259,15 @@ impl ResponseEncoder {
             "output_tokens_details": {"reasoning_tokens": completion.reasoning_token_count},
             "total_tokens": completion.prompt_token_count + completion.output_token_count,
         });
-        let mut response = json!({
-            "id": format!("resp_{}", completion.id),
-            "object": "response",
-            "created_at": completion.created_unix_seconds,
-            "model": completion.request.model.name,
-            "status": self.status,
-            "error": null,
-            "incomplete_details": (self.status == "incomplete").then(|| json!({"reason": "max_output_tokens"})),
-            "output": (0..self.blocks.len()).map(|index| self.build_final_item(completion, index)).collect::<Value>(),
-            "usage": (self.status != "in_progress").then_some(usage),
-            "store": false,
-            "system_fingerprint": completion.get_fingerprint(),
-            "plan_hash": completion.plan_hash,
-            "seed": completion.request.seed,
-        });
+        let mut response =
+            self.build_empty_response(&completion.id, completion.created_unix_seconds, &completion.request);
+        response["status"] = self.status.into();
+        response["incomplete_details"] =
+            (self.status == "incomplete").then(|| json!({"reason": "max_output_tokens"})).into();
+        response["output"] = (0..self.blocks.len()).map(|index| self.build_final_item(completion, index)).collect();
+        response["usage"] = (self.status != "in_progress").then_some(usage).into();
+        response["system_fingerprint"] = completion.get_fingerprint().into();
+        response["plan_hash"] = completion.plan_hash.clone().into();
         for (index, name) in self.echoed_names.iter().enumerate() {
             response[name] = completion.build_placeholder(index);
         }

@@ -5,6 +5,7 @@ use crate::node::{
     access::{SecondCopy, announce_departure, wait_for_second_copy},
     admin::{describe_shard_loss, format_id, format_loss_warning, remove_unless_needed},
     context::NodeContext,
+    jobs::{JOB_LOSS_REMEDY, describe_job_loss, format_job_warning},
 };
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
@@ -64,11 +65,16 @@ impl PlanCommands {
         )?;
         self.check_revocation_copy().await?;
         let id = self.context.get_id();
+        let job_loss = describe_job_loss(&self.context, id).await;
+        if let Some(loss) = job_loss.as_ref().filter(|_| !self.owner.is_paused()) {
+            bail!("this machine has not left, since {loss}. {JOB_LOSS_REMEDY} (to leave regardless, pause first)");
+        }
         let loss = describe_shard_loss(&self.context, id);
         let was_removed = self.context.get_view().is_removed;
         let is_committed = self.owner.run_departure(self.commit_removal()).await?;
         // Another holder may have been removed meanwhile.
         let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id))) + page_warning;
+        warning += &format_job_warning(job_loss);
         let is_own_link = |record: &KeyRecord| matches!(record.kind, KeyKind::Link { node, .. } if node == id);
         let has_link =
             self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));
