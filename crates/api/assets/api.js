@@ -31,10 +31,11 @@ export function getUploadMilliseconds(body) {
  * @param {string} path
  * @param {object} [body] Makes the request a POST.
  * @param {?AbortSignal} signal Replaces the default timeout.
+ * @param {Record<string, string>} extraHeaders
  * @returns {Promise<Response>} A successful response.
  */
-export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS + getUploadMilliseconds(body))) {
-  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${getKey()}` };
+export async function sendRequest(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS + getUploadMilliseconds(body)), extraHeaders = {}) {
+  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${getKey()}`, ...extraHeaders };
   const request = fetch(getServerUrl() + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
   const response = await request.catch((networkError) => {
     selectServer();

@@ -66,6 +66,7 @@ async fn start_server(
         chat_key: Mutex::new(files.load_key(CHAT_KEY_FILE_NAME)?),
         activity: Arc::default(),
         item_cache: ItemCache::default(),
+        chat_answers: Default::default(),
         capacity,
         body_queues: BodyQueues::default(),
         overflow_permits: FairSemaphore::new(16, 8),

@@ -24,6 +24,7 @@ pub struct ApiState {
     pub activity: Arc<Activity>,
     /// Holds the output items of all listeners.
     pub item_cache: ItemCache,
+    pub chat_answers: crate::jobs::ChatAnswers,
     pub open_requests: Arc<OpenRequests>,
     pub capacity: Capacity,
     pub body_queues: BodyQueues,

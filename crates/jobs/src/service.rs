@@ -24,6 +24,7 @@ const STARTUP_PERIOD: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a departure waits for other disks to get the records. It is below the timeout of a message.
 const COPY_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_DEPARTURE_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterView {
@@ -102,8 +103,14 @@ impl JobService {
         if !may_have_records {
             return Ok(0);
         }
-        let (mut connection, _) = self.connect_to_primary(Purpose::Departure(node)).await?;
-        receive_message::<Option<usize>>(&mut connection).await.ok().flatten().ok_or(StoreError::Unavailable)
+        // A departing leader hands its role to another node meanwhile.
+        for _ in 0..MAX_DEPARTURE_ATTEMPT_COUNT {
+            let (mut connection, _) = self.connect_to_primary(Purpose::Departure(node)).await?;
+            if let Ok(Some(record_count)) = receive_message(&mut connection).await {
+                return Ok(record_count);
+            }
+        }
+        Err(StoreError::Unavailable)
     }
 
     async fn connect_to_primary(&self, purpose: Purpose) -> Result<(Connection, Leadership), StoreError> {

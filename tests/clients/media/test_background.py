@@ -92,7 +92,9 @@ def test_stream_continues_on_another_node(shared_cluster: JobCluster, reference:
     for event in events:
         EVENT_TYPE.validate_python(event.to_dict())
     for start in (0, 1, 2, len(events) // 2, len(events) - 1):
-        assert list(first_client.responses.retrieve(response_id, stream=True, starting_after=start)) == events[start + 1 :]
+        assert (
+            list(first_client.responses.retrieve(response_id, stream=True, starting_after=start)) == events[start + 1 :]
+        )
     with first_client.responses.stream(response_id=response_id) as stream:
         assert sum(event.type == "response.incomplete" for event in stream) == 1
 

@@ -56,7 +56,10 @@ def test_files_are_private_and_listed_in_pages(cluster: JobCluster) -> None:
     key, content = cluster.create_key("files"), bytes(range(256)) * 10_000
     first_client, client, _ = [cluster.connect_client(node, key) for node in cluster.list_running()]
     expiry = {"anchor": "created_at", "seconds": 3600}
-    files = [first_client.files.create(file=(f"é{index}.jsonl", content), purpose="batch", expires_after=expiry) for index in range(3)]
+    files = [
+        first_client.files.create(file=(f"é{index}.jsonl", content), purpose="batch", expires_after=expiry)
+        for index in range(3)
+    ]
     file = FileObject.model_validate(files[0].to_dict())
     assert (file.filename, file.bytes, file.expires_at) == ("é0.jsonl", len(content), file.created_at + 3600)
     assert client.files.content(file.id).content == content
@@ -96,7 +99,10 @@ def test_each_malformed_line_gets_its_own_error(cluster: JobCluster) -> None:
     ]
     batch = wait_for_batch(client, create_batch(client, "\ufeff" + "".join(lines).replace("\n", "\r\n")).id)
     assert (batch.status, batch.request_counts.to_dict()) == ("completed", {"total": 9, "completed": 2, "failed": 7})
-    errors = sorted((each["error"]["line"], each["custom_id"], each["error"]["code"]) for each in read_results(client, batch.error_file_id))
+    errors = sorted(
+        (each["error"]["line"], each["custom_id"], each["error"]["code"])
+        for each in read_results(client, batch.error_file_id)
+    )
     assert errors == [
         (3, None, "invalid_json"),
         (4, "first", "duplicate_custom_id"),
@@ -106,14 +112,19 @@ def test_each_malformed_line_gets_its_own_error(cluster: JobCluster) -> None:
         (8, None, "invalid_json"),
         (9, None, "body_too_large"),
     ]
-    answers = {each["custom_id"]: ChatCompletion.model_validate(each["response"]["body"]) for each in read_results(client, batch.output_file_id)}
+    answers = {
+        each["custom_id"]: ChatCompletion.model_validate(each["response"]["body"])
+        for each in read_results(client, batch.output_file_id)
+    }
     for custom_id, index in [("first", 0), ("last", 2)]:
         expected = reference.post("/chat/completions", body=build_body(index), cast_to=ChatCompletion)
         assert answers[custom_id].choices == expected.choices
     assert batch.usage.total_tokens == sum(answer.usage.total_tokens for answer in answers.values())
 
     assert client.batches.list(limit=1).data == [batch]
-    assert {batch.output_file_id, batch.error_file_id} <= {file.id for file in client.files.list(purpose="batch_output")}
+    assert {batch.output_file_id, batch.error_file_id} <= {
+        file.id for file in client.files.list(purpose="batch_output")
+    }
     client.files.delete(batch.error_file_id)
     assert client.batches.retrieve(batch.id) == batch.model_copy(update={"error_file_id": None})
     with pytest.raises(openai.BadRequestError, match="no requests"):
@@ -165,11 +176,16 @@ def test_batch_gives_each_result_once_through_faults(tmp_path: Path) -> None:
 
         for inject_fault in (replace_leader_disk, cluster.restart_nodes):
             earlier_count = batch.request_counts.completed
-            batch = wait_for_batch(client, batch.id, lambda batch, count=earlier_count: batch.request_counts.completed > count)
+            batch = wait_for_batch(
+                client, batch.id, lambda batch, count=earlier_count: batch.request_counts.completed > count
+            )
             assert batch.status == "in_progress"
             inject_fault()
             client = cluster.connect_client()
-            assert wait_for_batch(client, batch.id, lambda _: True).request_counts.completed >= batch.request_counts.completed
+            assert (
+                wait_for_batch(client, batch.id, lambda _: True).request_counts.completed
+                >= batch.request_counts.completed
+            )
 
         batch = wait_for_batch(client, batch.id)
         assert (batch.status, batch.error_file_id, batch.usage.output_tokens) == ("completed", None, 16 * request_count)
@@ -177,5 +193,7 @@ def test_batch_gives_each_result_once_through_faults(tmp_path: Path) -> None:
         assert sorted(int(each["custom_id"]) for each in results) == list(range(request_count))
         reference = cluster.start_reference(*MODEL, "--threads", 1).openai
         for result in results[::100]:
-            expected = reference.post("/chat/completions", body=build_body(int(result["custom_id"]), 16), cast_to=object)
+            expected = reference.post(
+                "/chat/completions", body=build_body(int(result["custom_id"]), 16), cast_to=object
+            )
             assert result["response"]["body"]["choices"] == expected["choices"]

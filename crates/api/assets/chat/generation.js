@@ -9,7 +9,7 @@ import { createMissingModelError, fetchModels, findModel, isSameModel } from "./
 import { explainOverflow } from "./overflow.js";
 import { ProgressTracker } from "./progress.js";
 import { updateConversation } from "./storage.js";
-import { streamChat } from "./stream.js";
+import { releaseAnswer, streamChat } from "./stream.js";
 
 /** @import {Answer, AnswerText, Conversation} from "./conversation.js" */
 
@@ -43,9 +43,13 @@ export class Generation {
     this.#runAttempts();
   }
 
-  /** @returns {void} */
-  cancelRequest() {
+  /**
+   * @param {boolean} isAnswerActive Another tab then continues it.
+   * @returns {void}
+   */
+  cancelRequest(isAnswerActive) {
     this.#controller.abort();
+    if (!isAnswerActive) releaseAnswer(this.#answer);
   }
 
   /** @returns {Promise<void>} */
@@ -103,7 +107,7 @@ export class Generation {
       return this.#storeText({ ...text }, Boolean(finishReason), fields);
     };
     try {
-      for await (const events of streamChat(body, this.#controller.signal)) {
+      for await (const events of streamChat(this.#answer, body, this.#controller.signal)) {
         if (events.length) silence.abort();
         /** @type {Partial<Answer>} */
         let fields = {};

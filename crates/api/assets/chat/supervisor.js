@@ -75,7 +75,7 @@ function updateGenerations() {
   const ownEntries = listActiveAnswers().filter(({ answer }, index) => index < MAX_STREAM_COUNT && answer.tabId === tabId);
   for (const [answerId, generation] of generations) {
     if (ownEntries.some(({ answer }) => answer.id === answerId)) continue;
-    generation.cancelRequest();
+    generation.cancelRequest(listActiveAnswers().some(({ answer }) => answer.id === answerId));
     generations.delete(answerId);
   }
   for (const { conversation, answer } of ownEntries) {

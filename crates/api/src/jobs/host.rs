@@ -2,7 +2,7 @@
 
 use super::job::{Contents, Job};
 use super::response_runner::EventLog;
-use super::{batches, files, responses, runner};
+use super::{batches, files, responses, runner, stored_answers};
 use crate::body_queue::FairSemaphore;
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
@@ -106,7 +106,11 @@ impl JobHost {
             batch_request_permits: Arc::new(Semaphore::new(BATCH_REQUEST_COUNT)),
         });
         tokio::spawn(host.store.run_during_term(runner::supervise_jobs(host.clone())));
-        responses::build_router().merge(files::build_router()).merge(batches::build_router()).with_state(host)
+        responses::build_router()
+            .merge(files::build_router())
+            .merge(batches::build_router())
+            .merge(stored_answers::build_router())
+            .with_state(host)
     }
 
     /// The events of the running attempt of response `id`.

@@ -14,6 +14,7 @@ pub const RETENTION_SECONDS: u64 = 30 * 86_400;
 pub const RESPONSE_PREFIX: &str = "resp_";
 pub const FILE_PREFIX: &str = "file-";
 pub const BATCH_PREFIX: &str = "batch_";
+pub const ANSWER_PREFIX: &str = "";
 const TIME_BYTES: usize = 6;
 
 /// A decoded record.
@@ -54,6 +55,7 @@ pub enum Kind {
     Response(ResponseDetails),
     File { name: String },
     Batch(BatchDetails),
+    ChatAnswer,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,7 +96,7 @@ pub struct Contents {
     pub description: Content,
     /// A request's body or a batch's lines, until the job ends. A file's bytes.
     pub input: Content,
-    /// A response's JSON, or a batch's output file.
+    /// A response's JSON, a batch's output file, or an encrypted answer.
     pub output: Content,
     /// A batch's error file.
     pub errors: Content,
@@ -205,6 +207,7 @@ impl Kind {
             Self::Response(_) => RESPONSE_PREFIX,
             Self::File { .. } => FILE_PREFIX,
             Self::Batch(_) => BATCH_PREFIX,
+            Self::ChatAnswer => ANSWER_PREFIX,
         }
     }
 }

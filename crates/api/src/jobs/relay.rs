@@ -41,6 +41,7 @@ struct ScopeLabels {
 
 pub fn build_router() -> Router<Arc<ApiState>> {
     Router::new()
+        .route("/chat/release", post(super::chat_answers::release_answer))
         .route("/v1/responses/{id}", get(relay_request).delete(relay_request))
         .route("/v1/responses/{id}/cancel", post(relay_request))
         .route("/v1/files", get(relay_request).post(relay_request))
@@ -85,6 +86,8 @@ pub async fn submit_response(
     };
     let result = result.await;
     parsed.tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "submitted");
+    // An exit does not wait for the stream, which can be resumed.
+    open_request.record_end(true);
     _ = state.open_requests.charge_bytes(&open_request, 0, u64::MAX);
     result
 }
@@ -114,6 +117,8 @@ async fn relay_request(
         }
     };
     connection.attach_request(open_request.clone());
+    // The client can repeat the request on another node, so an exit does not wait for it.
+    open_request.record_end(true);
     send_request(&state, open_request, owner, builder.body(body).map_err(convert_failure)?).await
 }
 
@@ -134,8 +139,6 @@ pub(super) async fn send_request(
     owner: [u8; 32],
     mut request: Request,
 ) -> Result<Response, ApiError> {
-    // The client can repeat the request on another node, so an exit does not wait for it.
-    open_request.record_end(true);
     let connect_to_primary = async {
         let service = state.cluster.as_ref().and_then(|cluster| cluster.get_job_service());
         let message = "only a cluster has background responses, files and batches";

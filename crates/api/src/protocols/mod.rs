@@ -35,10 +35,10 @@ use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::request::Request;
 use crate::state::ApiState;
-use crate::{ModelUse, ServedModel};
+use crate::{ModelUse, ServedModel, jobs};
 use axum::body::Body;
 use axum::extract::{Extension, State};
-use axum::http::{Uri, header};
+use axum::http::{HeaderMap, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, post};
@@ -62,7 +62,7 @@ trait Protocol: Clone + Send + Sync + 'static {
 
 pub fn build_router() -> Router<Arc<ApiState>> {
     Router::new()
-        .route("/v1/chat/completions", serve_protocol(completions::Endpoint::Chat))
+        .route("/v1/chat/completions", post(create_chat_completion))
         .route("/v1/completions", serve_protocol(completions::Endpoint::Text))
         .route("/v1/responses", post(create_response))
         .route("/v1/messages", serve_protocol(messages::Messages))
@@ -88,7 +88,7 @@ fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
               Extension(connection): Extension<Arc<Connection>>,
               body: Body| async move {
             let request = ParsedRequest::receive_body(protocol, &state, &caller, Some(&connection), body).await?;
-            request.generate_response(&state).await
+            request.generate_response(state).await
         },
     )
 }
@@ -111,6 +111,31 @@ fn replace_body(body: Value, mut response: Response) -> Response {
     response.map(|_| body.to_string().into())
 }
 
+async fn create_chat_completion(
+    State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
+    headers: HeaderMap,
+    mut body: Body,
+) -> Result<Response, ApiError> {
+    let key = jobs::read_answer_key(&headers);
+    if let Some(key) = key {
+        match jobs::find_answer(&state, (&caller, &connection), key, &headers, body).await {
+            Ok(response) => return Ok(response),
+            Err(unread_body) => body = unread_body,
+        }
+    }
+    let request =
+        ParsedRequest::receive_body(completions::Endpoint::Chat, &state, &caller, Some(&connection), body).await?;
+    match key.filter(|_| request.request.is_streamed) {
+        Some(key) => {
+            jobs::start_answer(&state, key, request.tracker.request.clone(), request.generate_response(state.clone()))
+                .await
+        }
+        None => request.generate_response(state).await,
+    }
+}
+
 async fn create_response(
     State(state): State<Arc<ApiState>>,
     Extension(caller): Extension<Caller>,
@@ -121,8 +146,8 @@ async fn create_response(
     let protocol = Responses { item_cache: state.item_cache.clone() };
     let request = ParsedRequest::receive_body(protocol, &state, &caller, Some(&connection), body).await?;
     match request.encoder.is_background {
-        true => crate::jobs::submit_response(&state, request, &uri).await,
-        false => request.generate_response(&state).await,
+        true => jobs::submit_response(&state, request, &uri).await,
+        false => request.generate_response(state).await,
     }
 }
 

@@ -54,8 +54,8 @@ impl<E: Encoder> ParsedRequest<E> {
         Ok(Self { request, encoder, body, tracker, parse_body, attachment_syntax: P::ATTACHMENT_SYNTAX })
     }
 
-    pub async fn generate_response(self, state: &Arc<ApiState>) -> Result<Response, ApiError> {
-        let (choices, encoder) = self.start_choices(state)?;
+    pub async fn generate_response(self, state: Arc<ApiState>) -> Result<Response, ApiError> {
+        let (choices, encoder) = self.start_choices(&state)?;
         build_response(choices, encoder).await
     }
 
