@@ -14,6 +14,7 @@ pub mod fair_queue;
 mod issue;
 mod outage;
 mod overload;
+mod overtaking;
 mod preemption;
 pub mod prefix_cache;
 mod progress;

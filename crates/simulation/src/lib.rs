@@ -27,6 +27,8 @@ use traffic::{RunResult, simulate_burst, simulate_chat, simulate_histories};
 
 /// (prompt tokens, answer tokens) of the requests that measure decode alone.
 const DECODE_LENGTHS: (usize, usize) = (32, 200);
+/// The same for `--burst`.
+const BURST_LENGTHS: (usize, usize) = (120, 100);
 
 /// Predicts a chain's speed on a fleet. A figure without a seed is the mean over the seeds
 #[derive(Parser)]
@@ -53,6 +55,9 @@ pub struct Options {
     /// Prompts of 4,000 tokens that arrive beside them
     #[arg(long = "pastes", value_name = "N", requires = "short_chat_count", default_value_t = 0)]
     paste_count: u16,
+    /// Simulate this many short chats that start together, in place of all other loads
+    #[arg(long = "burst", value_name = "N", conflicts_with_all = ["short_chat_count", "load_percent"], value_parser = clap::value_parser!(u16).range(1..))]
+    burst_count: Option<u16>,
     /// Simulate short chats that arrive at this percentage of the capacity, in place of all other loads
     #[arg(long = "overload", value_name = "PERCENT", conflicts_with = "short_chat_count", value_parser = clap::value_parser!(u16).range(1..))]
     load_percent: Option<u16>,
@@ -155,6 +160,19 @@ pub fn print_predictions(options: &Options) -> Result<()> {
             Ok(format!(
                 "{:.1} tokens/s; {} refused; first token p50 {median:.2} s, p95 {tail:.2} s; of the pastes {:.1?} s",
                 run.tokens_per_second, run.refusal_count, run.paste_seconds
+            ))
+        });
+    }
+    if let Some(chat_count) = options.burst_count {
+        return options.print_seeds(|seed| {
+            let run = simulate_burst(&layout, chat_count.into(), BURST_LENGTHS, seed)?;
+            let LoadSummary { gap_seconds, first_token_seconds, .. } = LoadSummary::from_records(&run.records, 1);
+            Ok(format!(
+                "{:.1} tokens/s at the median gap; first token p50 {:.2} s, p95 {:.2} s; all ended after {:.1} s",
+                f64::from(chat_count) / gap_seconds.p50,
+                first_token_seconds.p50,
+                first_token_seconds.p95,
+                run.seconds
             ))
         });
     }

@@ -293,7 +293,8 @@ impl<'a> SimulatedStage<'a> {
             return true;
         }
         let background_rows = self.workspace_rows[1..].iter().copied().max().unwrap_or(0);
-        match self.queue.select_step(RowCapacity { foreground_rows: self.workspace_rows[0], background_rows }) {
+        let foreground_rows = background_rows.max(self.workspace_rows[0]);
+        match self.queue.select_step(RowCapacity { foreground_rows, background_rows }) {
             Some(Step::RunBatch(batch)) => {
                 let pass = self.create_layer_pass(&batch);
                 self.activity = Activity::Layer(batch, pass);

@@ -49,8 +49,12 @@ fn the_planner_predicts_chat_and_first_tokens_from_the_counted_traffic() {
 }
 
 fn plan_twenty(arguments: &str) -> (Layout, ScheduleOptions) {
-    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
-    let options = Options::parse_from(["simulate-chain", fleet].into_iter().chain(arguments.split(' ')));
+    plan_fleet("twenty-machines", arguments)
+}
+
+fn plan_fleet(name: &str, arguments: &str) -> (Layout, ScheduleOptions) {
+    let fleet = format!("--fleet={}/../../fleets/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let options = Options::parse_from(["simulate-chain", &fleet].into_iter().chain(arguments.split(' ')));
     (options.layout.plan_layout().unwrap(), options.schedule)
 }
 
@@ -157,4 +161,27 @@ fn planner_predicts_first_tokens_in_groups() {
         let ratio = layout.predict_first_token_seconds(prompt_tokens) / run.seconds;
         assert!((ratio - 1.0).abs() <= 0.25, "{prompt_tokens} tokens, predicted over simulated: {ratio}");
     }
+}
+
+const FULL_SIZE_ARGUMENTS: &str = "--model=synthetic:studio --thread-gb-per-second=10 --requests=6";
+
+#[test]
+fn short_contexts_do_not_queue_behind_a_long_one() {
+    let (layout, schedule) = plan_fleet("full-size", FULL_SIZE_ARGUMENTS);
+    let run = simulate_chat(&layout, &schedule, 7).unwrap();
+    assert!(run.step_times.queue < 0.06 * run.step_times.round_trip, "{:?}", run.step_times);
+    let compute_mean_gap = |record: &RequestRecord| record.list_gaps().sum::<f64>() / record.list_gaps().count() as f64;
+    let mut gaps = Vec::from_iter(run.records.iter().map(compute_mean_gap));
+    gaps.sort_by(f64::total_cmp);
+    assert!(gaps[0] < 0.8 * gaps[5], "{gaps:?}");
+}
+
+#[test]
+fn drift_slows_a_lone_token_by_the_factors_of_its_machines() {
+    let [planned, drifting, slow] = ["", " --drift=0", " --drift=100"].map(|drift| {
+        let (layout, _) = plan_fleet("full-size", &format!("{FULL_SIZE_ARGUMENTS}{drift}"));
+        simulate_burst(&layout, 1, (32, 100), 1).unwrap().step_times.compute
+    });
+    assert!((1.1..1.35).contains(&(drifting / planned)), "{drifting} s against {planned} s");
+    assert!((2.5..3.5).contains(&(slow / planned)), "{slow} s against {planned} s");
 }

@@ -21,13 +21,20 @@ pub const EXCHANGE_OVERHEAD_SECONDS: f64 = 300e-6;
 const MIN_CHUNK_ROWS: u32 = 4;
 
 /// Shorter chunks multiply the reads of a prompt, in time that other sessions would have used.
-const MIN_SHARED_CHUNK_ROWS: u32 = 16;
+const MIN_SHARED_CHUNK_ROWS: u32 = 8;
+const MIN_LOADED_CHUNK_ROWS: u32 = 16;
 
 /// The time of the slowest stage, as a multiple of the mean.
-const STAGE_IMBALANCE: f32 = 1.5;
+const STAGE_IMBALANCE: f32 = 1.25;
 
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
+
+/// With more sessions for each group, no stage idles, and each further read of a prompt delays them all.
+const SATURATING_SESSIONS_PER_GROUP: f32 = 0.75;
+
+/// The part of another prompt's time that delays a prompt. Shorter ones go first, and most have ended before it does.
+const PROMPT_OVERLAP: f32 = 0.3;
 
 /// The mean of the longest of `count` exponentially distributed times, as a multiple of the mean of one.
 pub fn compute_expected_maximum(count: usize) -> f64 {
@@ -169,13 +176,19 @@ impl ChunkCost {
         let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
         // Other prompts compete for the stages that one row of each session leaves idle.
         let idle_fraction = (1.0 - (others.session_count + 1) as f32 / stage_count).max(0.0);
-        let bottleneck_weight = (1.0 + idle_fraction * others.prompt_count as f32) / (1.0 - load);
+        let saturation = (others.session_count as f32 / (SATURATING_SESSIONS_PER_GROUP * stage_count)).max(1.0);
+        let bottleneck_weight =
+            saturation.powi(2) * (1.0 + PROMPT_OVERLAP * idle_fraction * others.prompt_count as f32) / (1.0 - load);
         let estimate_time = |row_limit: u32| {
             let chunk_count = (row_count / row_limit as f32).ceil();
             let pass_count = chunk_count * STAGE_IMBALANCE * bottleneck_weight + stage_count - 1.0;
             pass_count * self.estimate_time(row_count / chunk_count, mean_position)
         };
-        let min_rows = if others.session_count == 0 { MIN_CHUNK_ROWS } else { MIN_SHARED_CHUNK_ROWS };
+        let min_rows = match others.session_count {
+            0 => MIN_CHUNK_ROWS,
+            _ if load < MAX_LOAD => MIN_SHARED_CHUNK_ROWS,
+            _ => MIN_LOADED_CHUNK_ROWS,
+        };
         let shorten_limit = |rows: &u32| Some(rows * 3 / 4).filter(|&rows| rows >= min_rows);
         std::iter::successors(Some(max_rows), shorten_limit)
             .min_by(|&left, &right| estimate_time(left).total_cmp(&estimate_time(right)))

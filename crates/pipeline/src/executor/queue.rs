@@ -101,10 +101,14 @@ pub struct JobQueue {
     largest_prompt_seconds: f32,
     /// A moving average of the time of one pass for one decode row.
     pub(super) solo_pass_seconds: f32,
+    /// `BatchPolicy::stage_seconds` of the latest decode job.
+    pub(super) mean_stage_seconds: f32,
     /// One decode row's time in the latest block that did not end a layer.
     first_block_seconds: f32,
     pub(super) group: Option<GroupState>,
     pub(super) utilization: Utilization,
+    /// By probable decode jobs alone.
+    pub(super) decode_utilization: Utilization,
     thread_share: ThreadShare,
     speculative_times: SpeculativeTimeTable,
 }
@@ -120,9 +124,11 @@ impl JobQueue {
             prompt_credit_seconds: 0.0,
             largest_prompt_seconds: 0.0,
             solo_pass_seconds: 0.0,
+            mean_stage_seconds: 0.0,
             first_block_seconds: 0.0,
             group: None,
             utilization: Utilization::new(now),
+            decode_utilization: Utilization::new(now),
             speculative_times: SpeculativeTimeTable::default(),
             thread_share: ThreadShare::new(limits.thread_count),
         }
@@ -139,6 +145,9 @@ impl JobQueue {
     /// The jobs of one slot must come in the order of their ids.
     pub fn push_job(&mut self, job: Job) {
         let (slot, branch, now) = (job.work.slot, job.work.id.branch, job.received_at);
+        if let WorkKind::Decode { policy, .. } = job.work.kind {
+            self.mean_stage_seconds = policy.stage_seconds;
+        }
         self.slots.resize_with(self.slots.len().max(slot as usize + 1), VecDeque::new);
         self.slots[slot as usize].push_back(job);
         // A datagram can overtake the verdict that has ended the previous branch.
@@ -346,6 +355,10 @@ impl JobQueue {
         timing.queue_nanoseconds += queue_time.as_nanos() as u64;
         timing.solo_nanoseconds += solo_time.as_nanos() as u64;
         timing.slowest_solo_nanoseconds = timing.slowest_solo_nanoseconds.max(solo_time.as_nanos() as u64);
+        if self.is_probable_decode(job) {
+            let start_time = job.needed_since.unwrap_or(job.received_at).max(job.received_at + job.wake_time);
+            self.decode_utilization.record_busy_interval(start_time..now, solo_time);
+        }
         // A needed job has been queued ever since the previous one left. Other jobs take only idle time.
         let get_start_time = |job: &Job| Some(job.needed_since?.max(job.received_at + job.wake_time));
         if let Some(start_time) = get_start_time(job) {

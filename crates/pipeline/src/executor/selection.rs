@@ -19,7 +19,13 @@ const MIN_PROMPT_TIME_SHARE: f32 = 0.1;
 const SHORT_PROMPT_TIME_SHARE: f32 = 0.5;
 const SHORT_PROMPT_ROWS: u32 = 256;
 const BACKLOG_TIME_SHARE: f32 = 1.5;
+/// A backlog is this many chunks of one prompt, or this many prompts.
 const BACKLOG_CHUNK_COUNT: usize = 3;
+const BACKLOG_PROMPT_COUNT: usize = 4;
+
+/// Background chunks get no share while decode rows take less than the first fraction of the stage's time, since the rest
+/// is theirs anyway, and their whole share from the second. See `journal/slow-stages.md`.
+const SHARING_DECODE_LOADS: Range<f32> = 0.3..0.5;
 
 /// A speculative job that cannot overtake a background chunk stays behind it on every stage, and so gains nothing. Above 1, six chats
 /// get about 9% fewer tokens, and their first tokens about 10% sooner: see `journal/draft-models.md`.
@@ -133,6 +139,7 @@ impl JobQueue {
             return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
         if let Some(mut batch) = self.gather_background_batch(capacity.background_rows) {
+            self.add_queued_chunks(&mut batch, capacity.background_rows);
             self.add_blocked_jobs(&mut batch, capacity.background_rows);
             for (slot, index) in self.locate_jobs(&batch) {
                 self.slots[slot][index].state = JobState::InBackground;
@@ -177,7 +184,8 @@ impl JobQueue {
         candidates.sort_by_key(|(_, job)| {
             // The bits of non-negative floats order like the floats.
             let probability = job.needed_since.is_none().then(|| self.get_probability(job).to_bits());
-            ((!job.work.is_decode()).then(|| self.get_priority(job)), probability.map(Reverse), job.needed_since)
+            let priority = (!job.work.is_decode()).then(|| self.get_priority(job));
+            (priority, probability.map(Reverse), job.needed_since.map(|time| (time, job.work.start_position)))
         });
         let leader = candidates.first()?.1;
         let mut pass_index = self.get_pass_index(leader);
@@ -207,22 +215,29 @@ impl JobQueue {
         policy.row_limit.saturating_add(self.utilization.is_saturated().into())
     }
 
+    /// Those with a chunk that runs or can run.
+    pub(super) fn count_prompts(&self) -> usize {
+        self.list_front_jobs().filter(|(_, job)| !job.work.is_decode()).count()
+    }
+
     /// Smaller shares would raise the rate of tokens and delay first tokens: see `journal/prompt-time-share.md`.
     fn get_prompt_time_share(&self) -> f32 {
         let is_short_prompt = |job: &Job| !job.work.is_decode() && count_unfinished_rows(job) <= SHORT_PROMPT_ROWS;
         if !self.limits.runs_prompts_in_background {
-            TYPICAL_PROMPT_TIME_SHARE
-        } else if self
-            .slots
-            .iter()
-            .any(|jobs| jobs.get(BACKLOG_CHUNK_COUNT - 1).is_some_and(|job| !job.work.is_decode()))
-        {
+            return TYPICAL_PROMPT_TIME_SHARE;
+        }
+        let is_chunk = |job: &Job| !job.work.is_decode();
+        let has_backlog = self.slots.iter().any(|jobs| jobs.get(BACKLOG_CHUNK_COUNT - 1).is_some_and(is_chunk))
+            || self.count_prompts() >= BACKLOG_PROMPT_COUNT;
+        let share = if has_backlog {
             BACKLOG_TIME_SHARE
         } else if self.list_front_jobs().any(|(_, job)| is_short_prompt(job)) {
             SHORT_PROMPT_TIME_SHARE
         } else {
             MIN_PROMPT_TIME_SHARE
-        }
+        };
+        let Range { start, end } = SHARING_DECODE_LOADS;
+        share * ((self.decode_utilization.get_busy_fraction() - start) / (end - start)).clamp(0.0, 1.0)
     }
 
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32) {
@@ -261,7 +276,11 @@ mod tests {
     #[test]
     fn a_decode_job_waits_only_for_near_jobs_that_batch_cheaply() {
         let select_pass = |remaining_passes, marginal_cost| {
-            select_decode_pass(remaining_passes, [10, 14].into_iter(), BatchPolicy { row_limit: 3, marginal_cost })
+            select_decode_pass(
+                remaining_passes,
+                [10, 14].into_iter(),
+                BatchPolicy { row_limit: 3, marginal_cost, stage_seconds: 0.0 },
+            )
         };
         assert_eq!(select_pass(15..30, 0.1), 10);
         assert_eq!(select_pass(20..30, 0.1), 14);

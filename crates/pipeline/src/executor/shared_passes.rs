@@ -1,14 +1,41 @@
-//! Speculative jobs that would wait for a background chunk join its pass instead, and share its reads of the experts.
-//! See `journal/loaded-chains.md`.
+//! Jobs that would wait for a background chunk join its pass instead, and share its reads of the experts: speculative jobs,
+//! and on a slow or contended stage the next chunks of its prompt. See `journal/loaded-chains.md` and `journal/slow-stages.md`.
 
-use super::{Batch, JobQueue};
+use super::{Batch, Job, JobQueue};
 
 /// The time that a joining row adds, as a fraction of its own pass. A less probable row wastes more than it saves.
 const JOINED_ROW_COST: f32 = 0.35;
 /// A job cannot leave a background layer, so its session's next needed job may have to wait for this many rows.
 const MAX_JOINED_CHUNK_ROWS: u32 = 200;
 
+/// A stage is slow if a decode row takes this multiple of the mean stage's time.
+const SLOW_STAGE_RATIO: f32 = 1.6;
+/// With this many prompts, the time of any stage limits them all.
+const MIN_COMPETING_PROMPT_COUNT: usize = 3;
+/// With a larger part of the longest chunk's rows, a pass is bound by arithmetic, and only blocks shorter prompts.
+const MAX_MERGED_FRACTION: f32 = 0.25;
+
 impl JobQueue {
+    /// A stage that keeps up would only delay the first chunk, which the next stage could already compute.
+    pub(super) fn add_queued_chunks(&self, batch: &mut Batch, max_rows: u32) {
+        let is_slow = self.mean_stage_seconds > 0.0
+            && self.get_solo_time().as_secs_f32() > SLOW_STAGE_RATIO * self.mean_stage_seconds;
+        if !(is_slow || self.count_prompts() >= MIN_COMPETING_PROMPT_COUNT) || self.group.is_some() {
+            return;
+        }
+        let max_rows = max_rows.min((MAX_MERGED_FRACTION * self.limits.prompt_rows as f32) as u32);
+        let mut free_rows = max_rows.saturating_sub(self.count_rows(batch));
+        for slot in batch.slots.clone() {
+            for Job { work, .. } in self.slots[slot].iter().skip(1) {
+                if work.is_decode() || work.next_layer != batch.layer || work.row_count > free_rows {
+                    break;
+                }
+                free_rows -= work.row_count;
+                batch.slots.push(slot);
+            }
+        }
+    }
+
     pub(super) fn add_blocked_jobs(&self, batch: &mut Batch, max_rows: u32) {
         // The other members of a group would have to wait for the chunk too.
         if self.group.is_some() {

@@ -55,7 +55,7 @@ impl TestStage {
 
     /// The works of branch 0 from sequence number 1 on, each with one draft of `confidences`.
     fn push_drafts(&mut self, slot: usize, confidences: &[f32]) {
-        let (policy, mut surprisal) = (BatchPolicy { row_limit: 1, marginal_cost: 0.6 }, 0.0);
+        let (policy, mut surprisal) = (BatchPolicy { row_limit: 1, marginal_cost: 0.6, stage_seconds: 0.0 }, 0.0);
         for (confidence, sequence) in confidences.iter().zip(1..) {
             surprisal -= confidence.ln();
             let (id, kind) = (WorkId { branch: 0, sequence }, WorkKind::Decode { policy, surprisal });
@@ -64,7 +64,10 @@ impl TestStage {
     }
 
     fn push_decode_rows(&mut self, slots: &[usize], row_limit: u32) {
-        let kind = WorkKind::Decode { surprisal: 0.0, policy: BatchPolicy { row_limit, marginal_cost: 0.1 } };
+        let kind = WorkKind::Decode {
+            surprisal: 0.0,
+            policy: BatchPolicy { row_limit, marginal_cost: 0.1, stage_seconds: 0.0 },
+        };
         slots.iter().for_each(|&slot| self.push_job(slot, 1, kind));
     }
 
@@ -181,6 +184,41 @@ fn a_background_chunk_gets_more_time_if_its_prompt_is_short_or_its_chunks_queue(
         let share = stage.measure_prompt_share(|_| LAYER_TIME);
         assert!((share - expected_share).abs() < 0.05, "{share}");
     }
+}
+
+#[test]
+fn a_decode_row_waits_for_a_chunk_only_where_decode_rows_leave_little_time() {
+    let waits_for_chunk = |idle_time: Duration| {
+        let mut stage = TestStage::new(2, EXPERTS);
+        (0..3).for_each(|_| stage.push_chunk(0, 100, 5000));
+        stage.select_step();
+        let run_layer = |stage: &mut TestStage, layer| {
+            stage.finish_batch(&Batch { layer, block_index: 0, slots: vec![1] }, LAYER_TIME)
+        };
+        for _ in 0..200 {
+            stage.now += idle_time;
+            stage.push_decode_rows(&[1], 1);
+            (0..2).for_each(|layer| run_layer(&mut stage, layer));
+        }
+        stage.push_decode_rows(&[1], 1);
+        run_layer(&mut stage, 0);
+        stage.select_step() == Step::ContinueBackground
+    };
+    assert_eq!([6 * LAYER_TIME, LAYER_TIME].map(waits_for_chunk), [false, true]);
+}
+
+#[test]
+fn only_a_slow_stage_merges_the_queued_chunks_of_a_lone_prompt() {
+    let select_step = |stage_seconds| {
+        let mut stage = TestStage::new(1, EXPERTS);
+        let policy = BatchPolicy { row_limit: 1, marginal_cost: 0.6, stage_seconds };
+        (0..100).for_each(|_| stage.push_job(1, 1, WorkKind::Decode { surprisal: 0.0, policy }));
+        stage.run_foreground_batches();
+        (0..4).rev().for_each(|index| stage.push_chunk(0, 8, 8 * index));
+        stage.select_step()
+    };
+    let expected = [create_start_step(&[0]), create_start_step(&[0]), create_start_step(&[0, 0, 0])];
+    assert_eq!([0.0, 0.01, 0.004].map(select_step), expected);
 }
 
 #[test]

@@ -32,6 +32,10 @@ impl Utilization {
             (self.busy_fraction * past_seconds + busy_seconds) / (past_seconds + elapsed.as_secs_f32());
     }
 
+    pub fn get_busy_fraction(&self) -> f32 {
+        self.busy_fraction
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.busy_fraction > SATURATED_FRACTION
     }

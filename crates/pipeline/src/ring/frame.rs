@@ -225,12 +225,14 @@ pub struct PredictionRequest {
 }
 
 /// How stages batch a decode row with others.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchPolicy {
     /// Draft rows do not count.
     pub row_limit: u32,
     /// The time that each further row adds, as a fraction of one row's time alone.
     pub marginal_cost: f32,
+    /// The mean time of one row alone in a group of the chain. Zero if unknown.
+    pub stage_seconds: f32,
 }
 
 impl BatchPolicy {

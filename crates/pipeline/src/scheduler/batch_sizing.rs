@@ -8,6 +8,7 @@
 use super::drafting::DraftCosts;
 use crate::{ring::frame::BatchPolicy, stage::statistics::DecodeStep};
 use layerpool_types::{ModelProfile, OPERATIONS_PER_BYTE};
+use std::time::Duration;
 
 /// The weight of a new sample in the moving averages.
 const SAMPLE_WEIGHT: f32 = 0.02;
@@ -20,15 +21,19 @@ pub struct DecodeCost {
     pub per_batch: f32,
     pub per_row: f32,
     pub per_row_and_position: f32,
+    /// Of all routed experts, and the fraction of them that `per_row` includes.
+    pub expert_bytes: f32,
+    pub active_fraction: f32,
 }
 
 impl DecodeCost {
     pub fn from_profile(profile: &ModelProfile) -> Self {
         let active_fraction = profile.active_expert_count as f32 / profile.expert_count.max(1) as f32;
-        let mut cost = Self::default();
+        let mut cost = Self { active_fraction, ..Self::default() };
         for shard in profile.layers.iter().chain([&profile.head]) {
             let attention = shard.attention_operations as f32 / OPERATIONS_PER_BYTE;
             cost.per_batch += shard.shared_read_bytes as f32;
+            cost.expert_bytes += shard.expert_bytes as f32;
             cost.per_row += shard.expert_bytes as f32 * active_fraction;
             cost.per_row += shard.count_fixed_operations() as f32 / OPERATIONS_PER_BYTE;
             cost.per_row_and_position +=
@@ -40,6 +45,14 @@ impl DecodeCost {
     /// Of a batch with one row at `position`.
     pub fn count_row_bytes(&self, position: f32) -> f32 {
         self.per_batch + self.per_row + self.per_row_and_position * position
+    }
+
+    /// `BatchPolicy::marginal_cost` in a batch of `row_count` rows, which is at least two. They share some experts.
+    fn compute_marginal_cost(&self, row_count: u32, position: f32) -> f32 {
+        let (row_count, fraction) = (row_count as f32, self.active_fraction);
+        let saved_bytes = self.expert_bytes * (row_count * fraction - 1.0 + (1.0 - fraction).powf(row_count));
+        (self.per_row + self.per_row_and_position * position - saved_bytes / (row_count - 1.0))
+            / self.count_row_bytes(position)
     }
 }
 
@@ -88,11 +101,29 @@ impl RingTimes {
         self.solo_compute + self.transit
     }
 
+    /// `BatchPolicy::stage_seconds`.
+    pub fn estimate_stage_seconds(&self, group_count: usize) -> f32 {
+        // The stages' own averages start at zero.
+        if self.step_count as f32 * SAMPLE_WEIGHT < 1.0 { 0.0 } else { self.solo_compute / group_count as f32 }
+    }
+
+    pub fn get_slowest_stage_time(&self) -> Duration {
+        Duration::from_secs_f32(self.slowest_solo_compute)
+    }
+
+    /// What `position_count` more positions of context add to a row's trip.
+    pub fn estimate_attention_time(&self, cost: DecodeCost, position_count: usize) -> Duration {
+        let seconds_per_byte = self.solo_compute / cost.count_row_bytes(self.position).max(1.0);
+        Duration::from_secs_f32(seconds_per_byte * cost.per_row_and_position * position_count as f32)
+    }
+
     pub fn select_policy(&self, cost: DecodeCost, session_count: u32, mean_position: f32) -> BatchPolicy {
-        let row_cost = cost.per_row + cost.per_row_and_position * mean_position;
-        let marginal_cost = row_cost / (cost.per_batch + row_cost);
         let estimate_cycle = |policy: &BatchPolicy| self.estimate_cycle(*policy, session_count, 0);
-        let policies = (1..=session_count.max(1)).map(|row_limit| BatchPolicy { row_limit, marginal_cost });
+        let policies = (1..=session_count.max(1)).map(|row_limit| BatchPolicy {
+            row_limit,
+            marginal_cost: cost.compute_marginal_cost(row_limit.max(2), mean_position),
+            ..BatchPolicy::default()
+        });
         policies.min_by(|a, b| estimate_cycle(a).total_cmp(&estimate_cycle(b))).expect("the range is not empty")
     }
 
@@ -154,7 +185,10 @@ mod tests {
                     0,
                 );
             }
-            (100.0 * times.estimate_draft_costs(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1, 1.0).per_row)
+            (100.0
+                * times
+                    .estimate_draft_costs(BatchPolicy { row_limit: 1, marginal_cost: 0.2, stage_seconds: 0.0 }, 1, 1.0)
+                    .per_row)
                 .round()
         };
         assert_eq!([estimate_cost(0, 0), estimate_cost(10, 0), estimate_cost(28, 2)], [20.0, 10.0, 10.0]);
@@ -171,10 +205,13 @@ mod tests {
             ..RingTimes::default()
         };
         let one_stage = RingTimes { slowest_solo_compute: 1.0, ..six_stages };
-        let experts = DecodeCost { per_batch: 35.0, per_row: 65.0, per_row_and_position: 0.01 };
-        let dense = DecodeCost { per_batch: 92.0, per_row: 8.0, per_row_and_position: 0.01 };
+        let experts =
+            DecodeCost { per_batch: 35.0, per_row: 65.0, per_row_and_position: 0.01, ..DecodeCost::default() };
+        let dense = DecodeCost { per_batch: 92.0, per_row: 8.0, per_row_and_position: 0.01, ..DecodeCost::default() };
         assert_eq!(six_stages.select_policy(experts, 6, 0.0).row_limit, 1);
         assert_eq!(six_stages.select_policy(experts, 24, 0.0).row_limit, 3);
+        let shared_experts = DecodeCost { expert_bytes: 16.0 * 60.0, active_fraction: 1.0 / 16.0, ..experts };
+        assert!(six_stages.select_policy(shared_experts, 24, 0.0).row_limit > 3);
         assert_eq!(six_stages.select_policy(dense, 6, 0.0).row_limit, 3);
         assert_eq!(six_stages.select_policy(dense, 6, 30_000.0).row_limit, 1);
         assert_eq!(one_stage.select_policy(dense, 6, 0.0).row_limit, 6);

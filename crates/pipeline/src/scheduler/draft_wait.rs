@@ -57,12 +57,18 @@ impl DraftWait {
 impl Scheduler {
     /// When to call `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.slots.iter().flatten().filter_map(|session| Some(session.draft_wait.interval?.1)).min()
+        let list_deadlines = |Session { draft_wait, step_hold, .. }: &Session| {
+            [draft_wait.interval.map(|(_, deadline)| deadline), step_hold.get_deadline()]
+        };
+        self.slots.iter().flatten().flat_map(list_deadlines).flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
         self.issue_rows(now);
-        for Session { draft_wait, .. } in self.slots.iter_mut().flatten() {
+        for Session { draft_wait, step_hold, .. } in self.slots.iter_mut().flatten() {
+            if step_hold.get_deadline().is_some_and(|deadline| deadline <= now) {
+                step_hold.end_hold(now);
+            }
             if draft_wait.interval.is_some_and(|(_, deadline)| deadline <= now) {
                 draft_wait.end_wait(now);
             }

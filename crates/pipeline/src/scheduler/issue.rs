@@ -21,6 +21,8 @@ pub const MAX_DRAFT_ROWS: u32 = 11;
 const MIN_CHUNK_DRAFT_ROWS: usize = 8;
 /// The last stage samples every row of a chunk of drafts in one step, for which other sessions' decode rows wait.
 const MAX_CHUNK_DRAFT_ROWS: u32 = 96;
+/// This many prompts run in the stages' idle time. For the size of batches, each further one counts as a decoding session.
+const IDLE_TIME_PROMPT_COUNT: u32 = 2;
 
 /// The next rows of a session: `known_row_count` of its known tokens, and then `drafts`.
 struct WorkPlan {
@@ -33,11 +35,12 @@ impl Scheduler {
     /// Decode steps go first, and drafts may directly follow a prompt's last chunk.
     /// Prompts follow in the order of `select_prompt`, until the window has no room for the next.
     pub(super) fn issue_rows(&mut self, now: Instant) {
-        let (_, costs) = self.select_batch_policy();
-        for slot in 0..self.slots.len() {
+        let (policy, costs) = self.select_batch_policy();
+        for slot in self.sort_decode_slots() {
             while self.slots[slot].as_ref().is_some_and(|session| {
                 self.can_issue(session) && session.has_issued_prompt() && session.may_have_next_row(costs)
             }) && let Some(plan) = self.plan_work(slot)
+                && !(policy.row_limit == 1 && self.hold_step(slot, now))
                 && !self.wait_for_draft(slot, &plan, now)
             {
                 self.issue_work(slot, plan, now);
@@ -182,6 +185,7 @@ impl Scheduler {
         });
         let store_request = (known_row_count > 0)
             .then(|| session.build_store_request(session.count_valid_rows(), &self.cache, &self.prefill_rate, now));
+        let hold_time = session.step_hold.end_hold(now);
         let work = Work {
             slot: slot as u32,
             id: session.next_work_id,
@@ -199,12 +203,12 @@ impl Scheduler {
             next_layer: 0,
             images: session.build_image_rows(),
             buffer_permit: Default::default(),
-            timing: Timing::default(),
+            timing: Timing { queue_nanoseconds: hold_time.as_nanos() as u64, ..Timing::default() },
         };
         session.announced_page_count = session.table.pages.len();
         session.draft_wait.end_wait(now);
         tracing::trace!(slot, id = ?work.id, start_position, known_row_count, work.row_count, ?kind, "work issued");
-        let in_flight = WorkInFlight::new(&work, now);
+        let in_flight = WorkInFlight::new(&work, now - hold_time);
         self.window_row_count += in_flight.window_row_count;
         if !in_flight.is_decode {
             self.buffered_row_count = self.window_row_count.min(self.buffered_row_count + work.row_count);
@@ -228,7 +232,11 @@ impl Scheduler {
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
         let count = count.max(1);
-        let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
+        let prompt_load = (self.count_running() as u32).saturating_sub(count + IDLE_TIME_PROMPT_COUNT).min(count / 2);
+        let mean_position = position_sum as f32 / count as f32;
+        let policy = self.ring_times.select_policy(self.config.decode_cost, count + prompt_load, mean_position);
+        let policy =
+            BatchPolicy { stage_seconds: self.ring_times.estimate_stage_seconds(self.config.group_count), ..policy };
         let costs = self.ring_times.estimate_draft_costs(policy, count, self.estimate_contention());
         // These drafters have rows for every step, which would lengthen every gap of the other sessions.
         let delays_others = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);

@@ -5,6 +5,7 @@ use super::{
     checkpoints::hash_prompt,
     draft_wait::DraftWait,
     drafting::{Calibration, Draft, DraftCosts, RetryDrafter, StreamDrafts},
+    overtaking::StepHold,
     ranking::Turn,
     snapshots::SessionSnapshots,
     storage::StoredPrefix,
@@ -213,6 +214,7 @@ pub(super) struct Session {
     /// Of all drafts of that branch together.
     pub surprisal: f32,
     pub draft_wait: DraftWait,
+    pub step_hold: StepHold,
     pub cached_tokens: usize,
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
@@ -256,6 +258,7 @@ impl Session {
             next_work_id: WorkId::default(),
             surprisal: 0.0,
             draft_wait: DraftWait::default(),
+            step_hold: StepHold::default(),
             cached_tokens: 0,
             restored_tokens: (0, 0),
             stored_checkpoint_position: 0,

@@ -59,7 +59,8 @@ mod tests {
     #[test]
     fn rows_that_are_slower_than_their_context_explains_raise_the_threshold_for_drafts() {
         let get_threshold = |seconds: u64, position| {
-            let decode_cost = DecodeCost { per_batch: 1e8, per_row: 9e8, per_row_and_position: 1e6 };
+            let decode_cost =
+                DecodeCost { per_batch: 1e8, per_row: 9e8, per_row_and_position: 1e6, ..DecodeCost::default() };
             let mut scheduler = Scheduler::new(SchedulerConfig { decode_cost, ..CONFIG });
             let speed = ComputeSpeed {
                 read_bytes_per_second: 1_000_000_000,

@@ -48,6 +48,7 @@ impl Scheduler {
             // A speculative work has waited for idle time, which no other step does.
             if !is_speculative {
                 self.ring_times.record_step(&step, end_position);
+                session.step_hold.record_step(now - work.issued_at);
             }
             session.draft_wait.record_step(Duration::from_secs_f32(self.ring_times.round_trip), token_count);
             self.outputs.push_back(Output::DecodeStep(step));
