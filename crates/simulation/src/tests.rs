@@ -139,7 +139,7 @@ fn group_divides_the_reads_of_a_lone_token_and_adds_two_exchanges_for_each_layer
     let run = simulate_burst(&layout, 1, (32, 200), 0).unwrap();
     let read_seconds = (4.0 * 418e6 + layout.profile.head.shared_read_bytes as f64) / (4.0 * 95e9);
     // A work reaches the last member after one hop. Eight exchanges, the logits and the token take one each.
-    let expected_seconds = read_seconds + 11.0 * 2.5e-3;
+    let expected_seconds = read_seconds + 11.0 * 2.5e-3 + 9.0 * layerpool_types::EXCHANGE_OVERHEAD_SECONDS;
     let seconds = LoadSummary::from_records(&run.records, 1).gap_seconds.p50;
     assert!((1.0..1.2).contains(&(seconds / expected_seconds)), "{seconds} s, expected {expected_seconds} s");
 }
