@@ -59,8 +59,9 @@ pub fn stream_events(host: Arc<JobHost>, id: JobId, description: Value, starting
         let (text, is_last) = match first_text {
             Some(text) => (text.into_bytes(), false),
             None => match timeout(KEEP_ALIVE_INTERVAL, reader.read_events()).await {
-                Ok(result) => result
-                    .map_or_else(|error| (reader.encode_error(error.build_body()).into_bytes(), true), |events| events),
+                Ok(result) => {
+                    result.unwrap_or_else(|error| (reader.encode_error(error.build_body()).into_bytes(), true))
+                }
                 Err(_) if reader.line_count % LINES_PER_EVENT == 0 => (b": keep-alive\n\n".to_vec(), false),
                 Err(_) => (Vec::new(), false),
             },

@@ -58,7 +58,7 @@ async fn run_job(host: Arc<JobHost>, id: JobId) -> Option<()> {
     let error = tokio::select! {
         biased;
         error = wait_for_revocation(&host, &caller) => error,
-        result = retry_request(|| run_attempt()) => result.err()?,
+        result = retry_request(run_attempt) => result.err()?,
     };
     retry_write(|| host.update_job(id, |job| job.end_job(Outcome::from_error(&error)))).await;
     None
