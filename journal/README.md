@@ -69,6 +69,7 @@ the day; `docs/` has the current ones.
 - [Admission by the pages in use](admission.md)
 - [Crowds and overload](overload.md)
 - [Long prompts in a long chain](long-prompts.md)
+- [Queues in a chain that mostly idles](slow-stages.md)
 - [Several works of one session in flight](pipelined-drafts.md)
 - [Draft models](draft-models.md)
 - [Drafts in a chain that is already busy](loaded-chains.md)
