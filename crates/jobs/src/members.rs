@@ -60,6 +60,11 @@ impl ReplicaSet {
         2 * nodes.filter(|node| self.voters.contains(node)).count() > self.voters.len()
     }
 
+    /// Whether a copy on any other disk is surplus. With few targets it is not: gossip may be wrong that its member is dead.
+    pub fn has_all_copies(&self, holders: &BTreeSet<NodeId>) -> bool {
+        self.targets.len() >= MIN_TARGET_COUNT && holders.is_superset(&self.targets)
+    }
+
     /// Whether a record that `nodes` have stored is confirmed: by a majority, and on two disks if two members run.
     pub fn has_quorum(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> bool {
         self.has_majority(nodes.clone()) && nodes.count() >= self.targets.len().min(2)

@@ -8,7 +8,7 @@
 //! Call the `handle_` methods as events happen, and then `poll_command` for each session until it returns `None`.
 
 use crate::members::ReplicaSet;
-use crate::record::{Record, Term, Version};
+use crate::record::{Rank, Record, Term, Version};
 use layerpool_types::{JobId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -167,7 +167,12 @@ impl Primary {
     }
 
     /// `record` has a new id, or is a deletion, or is derived from the latest version while that is confirmed.
-    pub fn propose_record(&mut self, record: Record) -> Arc<Record> {
+    pub fn propose_record(&mut self, mut record: Record) -> Arc<Record> {
+        let was_active = self.get_latest(record.id).is_some_and(|latest| latest.is_active());
+        record.version.is_ending = was_active && matches!(record.version.rank, Rank::Final(_));
+        if record.version.is_ending {
+            record.version.rank = Rank::Active;
+        }
         let record = self.stamp_record(record);
         let entry = self.entries.entry(record.id).or_insert_with(|| Entry::new(record.clone()));
         entry.proposal = Some((record.clone(), None));
@@ -250,17 +255,22 @@ impl Primary {
     }
 
     /// The records that would be on fewer than two disks without `node`, or on none if only one other member runs.
-    pub fn count_dependent_records(&self, node: NodeId) -> usize {
+    /// `None` while `node` runs and has not listed its records.
+    pub fn count_dependent_records(&self, node: NodeId) -> Option<usize> {
+        let Some(own_session) = self.sessions.get(&node) else {
+            return (!self.replica_set.awaited_nodes.contains(&node)).then_some(0);
+        };
         let min_count = self.replica_set.targets.iter().filter(|target| **target != node).count().clamp(1, 2);
+        // Any version counts, since a new primary repeats a record under a version that no disk has yet.
+        let entries = own_session.holdings.keys().filter_map(|id| self.entries.get(id));
         let is_dependent = |entry: &&Entry| {
             let record = entry.confirmed.as_ref().unwrap_or(&entry.latest);
-            let sessions =
-                self.sessions.iter().filter(|(_, session)| session.get_version(record.id) >= Some(record.version));
-            let (own, others): (Vec<NodeId>, Vec<NodeId>) =
-                sessions.map(|(node, _)| node).partition(|each| **each == node);
-            !own.is_empty() && others.len() < min_count
+            // A running command may be a removal.
+            let other_sessions =
+                self.sessions.iter().filter(|(other, each)| **other != node && !each.running_ids.contains(&record.id));
+            other_sessions.filter(|(_, each)| each.get_version(record.id) >= Some(record.version)).count() < min_count
         };
-        self.entries.values().filter(is_dependent).count()
+        Some(entries.filter(is_dependent).count())
     }
 
     fn has_enough_sessions(&self, now: Duration) -> bool {
@@ -287,12 +297,15 @@ impl Primary {
         let Some(latest) = candidates.max_by_key(|record| record.version).cloned() else { return };
         let mut entry = Entry { latest, confirmed, proposal };
         if self.is_ready && !entry.is_settled() {
-            if self.replica_set.has_quorum(self.iter_holders(&entry.latest)) {
+            let (origin, has_quorum) =
+                (entry.latest.version, self.replica_set.has_quorum(self.iter_holders(&entry.latest)));
+            if has_quorum && !origin.is_ending {
                 (entry.confirmed, entry.proposal) = (Some(entry.latest.clone()), None);
                 _ = if entry.latest.is_active() { self.active_ids.insert(id) } else { self.active_ids.remove(&id) };
-            } else if entry.latest.version.writer != self.writer {
-                let origin = entry.latest.version;
-                entry.latest = self.stamp_record(Record::clone(&entry.latest));
+            } else if has_quorum || origin.writer != self.writer {
+                let version =
+                    if has_quorum { Version { rank: Rank::Final(0), is_ending: false, ..origin } } else { origin };
+                entry.latest = self.stamp_record(Record { version, ..Record::clone(&entry.latest) });
                 entry.proposal = Some((entry.latest.clone(), Some(origin)));
             }
         }
@@ -307,7 +320,7 @@ impl Primary {
         }
         let (held_version, confirmed) = (held_version?, entry.confirmed.as_ref()?);
         let holders = BTreeSet::from_iter(self.iter_holders(confirmed));
-        let is_copied = held_version == confirmed.version && holders.is_superset(&self.replica_set.targets);
+        let is_copied = held_version == confirmed.version && self.replica_set.has_all_copies(&holders);
         (held_version < confirmed.version || is_copied).then_some(Command::Remove(id, held_version))
     }
 
@@ -319,9 +332,10 @@ impl Primary {
 
     /// A recovery can start a history whose term is below that of a stored version.
     fn stamp_record(&mut self, record: Record) -> Arc<Record> {
-        let Version { rank, term, counter, .. } = record.version;
+        let Version { term, counter, .. } = record.version;
         self.counter = self.counter.max(counter) + 1;
-        let version = Version { rank, term: self.term.max(term), counter: self.counter, writer: self.writer };
+        let version =
+            Version { term: self.term.max(term), counter: self.counter, writer: self.writer, ..record.version };
         Arc::new(Record { version, ..record })
     }
 

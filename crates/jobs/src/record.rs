@@ -29,6 +29,8 @@ pub struct Version {
     pub counter: u64,
     /// Random for each primary.
     pub writer: u64,
+    /// The record becomes final once a quorum has this version. An unconfirmed end then outranks no later progress.
+    pub is_ending: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -232,8 +232,8 @@ impl JobStore {
         loop {
             self.confirm_leadership().await?;
             let record_count = self.state.lock().primary.count_dependent_records(node);
-            if record_count == 0 || Instant::now() >= deadline {
-                return Ok(record_count);
+            if record_count == Some(0) || Instant::now() >= deadline {
+                return record_count.ok_or(StoreError::Unavailable);
             }
             sleep(Duration::from_millis(200)).await;
         }

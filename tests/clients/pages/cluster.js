@@ -133,7 +133,7 @@ export async function waitUntilServing(nodes) {
   for (const node of nodes) {
     await waitUntil(async () => {
       const { state, voters } = JSON.parse(await node.runCli("status", "--json"));
-      return state === "serving" && voters.length >= Math.min(3, nodes.length);
+      return state === "serving" && voters.length >= (nodes.length < 3 ? 1 : 3);
     });
   }
 }

@@ -197,6 +197,7 @@ impl World {
             4 => self.update_members(index),
             5..7 if has_clients => self.start_operation(index),
             7..9 => self.close_broken_session(index, other),
+            9 => self.check_departure(index, other)?,
             _ => {}
         }
         for index in 0..self.machines.len() {
@@ -311,6 +312,26 @@ impl World {
                 }
                 None if self.random.random_ratio(1, 500) => {}
                 None => self.machines[index].operations.push(operation),
+            }
+        }
+        Ok(())
+    }
+
+    /// If the leader would let the running machine `index` leave, another disk has each result that its disk has.
+    fn check_departure(&self, leader: usize, index: usize) -> Result<(), String> {
+        let machine = &self.machines[leader];
+        let is_current = machine.leadership == self.leadership
+            && machine.members.get(&get_node(index)).is_some_and(|facts| facts.is_running && facts.has_jobs)
+            && machine.sessions.keys().all(|&replica| self.is_session_open(leader, replica));
+        let primary = machine.primary.as_ref().filter(|primary| is_current && primary.is_ready());
+        if primary.is_none_or(|primary| primary.count_dependent_records(get_node(index)) != Some(0)) {
+            return Ok(());
+        }
+        for (id, reply) in &self.history.0 {
+            let has_reply =
+                |each: &usize| self.machines[*each].files.get(id).is_some_and(|held| is_successor(held, reply));
+            if (0..self.machines.len()).filter(has_reply).eq([index]) {
+                return Err(format!("machine {index} may leave with the last copy of {reply:?}"));
             }
         }
         Ok(())
