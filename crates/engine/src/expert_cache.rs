@@ -15,7 +15,7 @@ use crate::shard::expect_end;
 use crate::shard_memory::ShardMemory;
 use layerpool_kernels::Isa;
 use layerpool_types::{EXPERT_PAGE_ROUNDING_BYTES, ExpertCacheStatus, ShardKey};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use slot_table::{SlotTable, StartedRead};
 use stacks::{ExpertStacks, ReadPart};
 use std::io::{self, Read};
@@ -51,8 +51,11 @@ pub struct ExpertCache {
     state: Mutex<CacheState>,
     /// Notified when a read ends.
     change_signal: Condvar,
+    /// That of the table. A read holds this lock while it writes to a slot.
+    write_generation: RwLock<u64>,
 }
 
+#[derive(Default)]
 struct CacheState {
     table: SlotTable,
     /// Grows when a read or a lease ends.
@@ -61,7 +64,11 @@ struct CacheState {
     failure_count: u64,
     failure: Option<(io::ErrorKind, String)>,
     running_pass_count: usize,
-    /// A slot count that waits for the running passes and reads, and what is dropped once it applies.
+    /// The argument of `resize_memory`.
+    on_disk_bytes: u64,
+    /// The part of `on_disk_bytes` that has the unused KV memory of stages.
+    borrowed_bytes: u64,
+    /// A slot count that waits for the running passes, and what is dropped once it applies.
     pending_resize: Option<(usize, Vec<Box<dyn Send>>)>,
     /// Only the totals.
     status: ExpertCacheStatus,
@@ -72,6 +79,7 @@ struct ExpertRead {
     cache: Weak<ExpertCache>,
     open_range: Arc<RangeOpener>,
     experts: Vec<(usize, usize)>,
+    generation: u64,
     remaining_job_count: AtomicUsize,
     has_failed: AtomicBool,
 }
@@ -90,23 +98,35 @@ impl ExpertCache {
         source: ExpertSource,
     ) -> Option<Arc<Self>> {
         let (stacks, ExpertSource { open_range, reader, on_disk_bytes }) = (ExpertStacks::new(layout)?, source);
-        let (version, failure_count, failure, running_pass_count, pending_resize, status) = Default::default();
-        let table = SlotTable::new(stacks.list_term_counts());
-        let state = CacheState { table, version, failure_count, failure, running_pass_count, pending_resize, status };
-        let (key, state, change_signal) = (layout.key, Mutex::new(state), Condvar::new());
-        let cache = Arc::new(Self { key, isa, stacks, memory, open_range, reader, state, change_signal });
+        let state = Mutex::new(CacheState { table: SlotTable::new(stacks.list_term_counts()), ..Default::default() });
+        let (key, (change_signal, write_generation)) = (layout.key, Default::default());
+        let cache =
+            Arc::new(Self { key, isa, stacks, memory, open_range, reader, state, change_signal, write_generation });
         cache.resize_memory(on_disk_bytes, ());
         Some(cache)
     }
 
-    /// Leaves at least `on_disk_bytes` of the shard without memory, which `ModelProfile::count_pageable_bytes` limits.
-    /// Drops `guard` once that holds, which may be after the running passes and reads.
+    /// Leaves at least `on_disk_bytes` of the shard without memory of its own, which `ModelProfile::count_pageable_bytes`
+    /// limits. Drops `guard` once that holds: at once, or else when the running passes have ended.
     pub fn resize_memory(self: &Arc<Self>, on_disk_bytes: u64, guard: impl Send + 'static) {
-        let byte_count = if on_disk_bytes == 0 { 0 } else { on_disk_bytes + EXPERT_PAGE_ROUNDING_BYTES };
         let mut state = self.state.lock();
+        state.on_disk_bytes = on_disk_bytes;
+        self.request_resize(state, Box::new(guard));
+    }
+
+    /// Replaces a loan of `previous_bytes` by one of `byte_count`. `guard` is that of `resize_memory`.
+    pub(crate) fn change_loan(self: &Arc<Self>, previous_bytes: u64, byte_count: u64, guard: impl Send + 'static) {
+        let mut state = self.state.lock();
+        state.borrowed_bytes = state.borrowed_bytes - previous_bytes + byte_count;
+        self.request_resize(state, Box::new(guard));
+    }
+
+    fn request_resize(self: &Arc<Self>, mut state: MutexGuard<CacheState>, guard: Box<dyn Send>) {
+        let on_disk_bytes = state.on_disk_bytes.saturating_sub(state.borrowed_bytes);
+        let byte_count = if on_disk_bytes == 0 { 0 } else { on_disk_bytes + EXPERT_PAGE_ROUNDING_BYTES };
         let slot_count = state.table.choose_slot_count((byte_count as usize).div_ceil(self.stacks.count_term_bytes()));
         let mut guards = state.pending_resize.take().map(|(_, guards)| guards).unwrap_or_default();
-        guards.push(Box::new(guard));
+        guards.push(guard);
         state.pending_resize = Some((slot_count, guards));
         self.apply_resize(state);
     }
@@ -149,19 +169,21 @@ impl ExpertCache {
         (self.reader.notify_change)();
     }
 
-    fn apply_resize(self: &Arc<Self>, mut state: parking_lot::MutexGuard<CacheState>) {
+    fn apply_resize(self: &Arc<Self>, mut state: MutexGuard<CacheState>) {
         let (Some((slot_count, _)), previous_count) = (&state.pending_resize, state.table.get_slot_count()) else {
             return;
         };
         let slot_count = *slot_count;
-        if (slot_count < previous_count && state.running_pass_count > 0) || !state.table.resize_slots(slot_count) {
+        if slot_count < previous_count && state.running_pass_count > 0 {
             return;
         }
+        state.table.resize_slots(slot_count);
+        *self.write_generation.write() = state.table.get_generation();
         let [previous_tails, tails] =
             [previous_count, slot_count].map(|count| self.stacks.locate_tails(state.table.count_slot_terms(count)));
         for (previous_tail, tail) in previous_tails.into_iter().zip(tails) {
             self.memory.get_buffer().reuse_range(previous_tail);
-            // SAFETY: these slots have no expert, and get none while `state` is locked.
+            // SAFETY: these slots have no expert, get none while `state` is locked, and their reads are cancelled.
             unsafe { self.memory.get_buffer().release_range(tail) };
         }
         let guards = state.pending_resize.take();
@@ -187,17 +209,21 @@ impl ExpertCache {
         let experts = Vec::from_iter(reads.iter().map(|read| (read.expert, read.first_term)));
         let parts = self.stacks.list_parts(&experts, part_bytes);
         let (cache, open_range) = (Arc::downgrade(self), self.open_range.clone());
-        let (remaining_job_count, has_failed) = (parts.len().into(), false.into());
-        let read = Arc::new(ExpertRead { cache, open_range, experts, remaining_job_count, has_failed });
+        let (generation, remaining_job_count, has_failed) = (reads[0].generation, parts.len().into(), false.into());
+        let read = Arc::new(ExpertRead { cache, open_range, experts, generation, remaining_job_count, has_failed });
         Vec::from_iter(parts.into_iter().map(|part| ReadJob { read: read.clone(), part }))
     }
 
     fn finish_job(self: &Arc<Self>, job: &ReadJob, result: io::Result<()>) {
-        if let Err(error) = &result {
+        let is_cancelled = job.read.generation != *self.write_generation.read();
+        if let Some(error) = result.as_ref().err().filter(|_| !is_cancelled) {
             job.read.has_failed.store(true, Ordering::Relaxed);
             self.record_failure(error);
         }
         let mut state = self.state.lock();
+        if job.read.generation != state.table.get_generation() {
+            return;
+        }
         let range = job.part.get_source_range();
         state.status.read_bytes += range.end - range.start;
         if job.read.remaining_job_count.fetch_sub(1, Ordering::Relaxed) > 1 {
@@ -208,8 +234,8 @@ impl ExpertCache {
         // A pass may have leased these experts since `clear_failure`.
         (state.failure_count, state.version) = (state.failure_count + u64::from(!is_loaded), state.version + 1);
         let (is_full, is_failure_cleared) = (state.table.is_full(), !is_loaded && state.failure.is_none());
+        drop(state);
         self.change_signal.notify_all();
-        self.apply_resize(state);
         if is_failure_cleared {
             self.reader.start_fill(Arc::downgrade(self));
         } else if is_full {
@@ -227,18 +253,27 @@ impl ReadJob {
     }
 
     fn pack_groups(&self, reader: &ExpertReader, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let get_cache = || self.read.cache.upgrade().ok_or_else(|| io::Error::other("the shard was unloaded"));
-        drop(get_cache()?);
+        self.access_slots(|_| {})?;
         let mut source = (self.read.open_range)(self.part.get_source_range())?;
         for group in &self.part.groups {
             buffer.resize(group.source_bytes, 0);
             source.read_exact(buffer)?;
             reader.progress_count.fetch_add(1, Ordering::Relaxed);
-            let cache = get_cache()?;
-            let pack_group = |destination: &mut [u8]| group.shape.pack_group(cache.isa, buffer, destination);
-            // SAFETY: the slot of a loading expert is in no wave and keeps its memory, and one job has this group.
-            unsafe { cache.memory.write_range(group.get_memory_range(), pack_group) };
+            self.access_slots(|cache| {
+                let pack_group = |destination: &mut [u8]| group.shape.pack_group(cache.isa, buffer, destination);
+                // SAFETY: the slot of a loading expert is in no wave, and one job has this group.
+                unsafe { cache.memory.write_range(group.get_memory_range(), pack_group) };
+            })?;
         }
         expect_end(&mut source)
+    }
+
+    /// The slots of this read keep their experts and their memory during `access`.
+    fn access_slots(&self, access: impl FnOnce(&ExpertCache)) -> io::Result<()> {
+        let cache = self.read.cache.upgrade().ok_or_else(|| io::Error::other("the shard was unloaded"))?;
+        let generation = cache.write_generation.read();
+        (*generation == self.read.generation)
+            .then(|| access(&cache))
+            .ok_or_else(|| io::Error::other("the read was cancelled"))
     }
 }

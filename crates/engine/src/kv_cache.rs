@@ -1,6 +1,6 @@
 //! The paged keys and values of a stage.
 
-use crate::arena::reserve_buffer;
+use crate::arena::{allocate_buffer, reserve_buffer};
 use crate::batch::BatchRow;
 use crate::error::ensure_argument;
 use crate::rows::Rows;
@@ -243,20 +243,26 @@ pub(crate) struct KvCache {
     /// The fields of each [`LayerCache`].
     layers: Vec<(KvGeometry, [Heads; 2])>,
     page_count: usize,
+    /// The most memory that the unwritten pages of one head occupy.
+    rounding_bytes: usize,
     /// That of whole layers.
     pub geometry: KvGeometry,
     pub states: StateCache,
 }
 
 impl KvCache {
-    /// Each of `layers` has the part of `geometry` that the stage holds.
+    /// Each of `layers` has the part of `geometry` that the stage holds. With `is_lazy`, a page occupies no memory until it
+    /// is written.
     pub fn new(
         geometry: KvGeometry,
         layers: &[(KvGeometry, CacheKind)],
         page_count: usize,
+        is_lazy: bool,
     ) -> Result<Self, EngineError> {
         let page_bytes: usize = layers.iter().map(|(held, kind)| held.count_page_bytes(*kind)).sum();
-        let mut memory = reserve_buffer(page_bytes.saturating_mul(page_count))?;
+        let byte_count = page_bytes.saturating_mul(page_count);
+        let mut memory = if is_lazy { allocate_buffer(byte_count) } else { reserve_buffer(byte_count) }?;
+        let rounding_bytes = if is_lazy { 2 * memory.disable_huge_pages() } else { usize::MAX };
         let mut start = memory.as_mut_ptr();
         let mut take_heads = |(shape, head_count)| {
             let heads = Heads { start, head_count, page_count, shape };
@@ -265,7 +271,7 @@ impl KvCache {
         };
         let layers =
             layers.iter().map(|&(held, kind)| (held, held.list_head_groups(kind).map(&mut take_heads))).collect();
-        Ok(Self { _memory: memory, layers, page_count, geometry, states: StateCache::default() })
+        Ok(Self { _memory: memory, layers, page_count, rounding_bytes, geometry, states: StateCache::default() })
     }
 
     /// `layer_index` counts from the stage's first layer.
@@ -273,6 +279,15 @@ impl KvCache {
         let &(geometry, ref heads) = &self.layers[layer_index];
         let [attention, indexer] = heads.each_ref().map(|heads| Heads { ..*heads });
         LayerCache { geometry, attention, indexer, states: self.states.get_layer(layer_index), borrow: PhantomData }
+    }
+
+    /// The memory of a layer that is unoccupied while no page from `first_page` on has been written.
+    pub fn count_unused_bytes(&self, layer_index: usize, first_page: usize) -> u64 {
+        let count_bytes = |heads: &Heads| {
+            let head_bytes = self.page_count.saturating_sub(first_page) * heads.shape.get_page_bytes();
+            (heads.head_count * head_bytes.saturating_sub(self.rounding_bytes)) as u64
+        };
+        self.layers[layer_index].1.iter().map(count_bytes).sum()
     }
 
     /// Of an exported page.

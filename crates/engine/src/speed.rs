@@ -226,8 +226,10 @@ impl Prompt {
         };
         let page_count = position_count.div_ceil(PAGE_POSITIONS);
         let queries = SampleGenerator::new(0).generate_values(row_count * HEAD_COUNT * HEAD_WIDTH, 1.0);
-        let (cache, page_table) =
-            (KvCache::new(geometry, &[(geometry, CacheKind::Full)], page_count)?, (0..page_count as u32).collect());
+        let (cache, page_table) = (
+            KvCache::new(geometry, &[(geometry, CacheKind::Full)], page_count, false)?,
+            (0..page_count as u32).collect(),
+        );
         Ok(Self { row_count, position_count, cache, page_table, output: queries.clone(), queries })
     }
 

@@ -2,6 +2,7 @@
 
 mod background;
 mod images;
+mod kv_loan;
 mod prediction;
 mod states;
 
@@ -41,6 +42,7 @@ pub struct StageModel {
     prediction: Option<PredictionLayer>,
     grammar_compiler: Option<Arc<GrammarCompiler>>,
     cache: Arc<Mutex<KvCache>>,
+    kv_loan: Option<kv_loan::KvLoan>,
     /// Those that no background layer holds. The first is never lent, and also serves the head.
     workspaces: Vec<Workspace>,
     /// Oldest first.
@@ -55,8 +57,21 @@ impl StageModel {
         header: &ModelHeader,
         layer_range: Range<u32>,
         share: Share,
+        shards: Vec<Arc<LoadedShard>>,
+        page_count: u32,
+    ) -> Result<Self, EngineError> {
+        Self::with_kv_loan(header, layer_range, share, shards, page_count, None)
+    }
+
+    /// Like `new`. With `reservation`, the caches of experts borrow the memory of the pages above the highest one that has
+    /// been written, and `reservation` is dropped once the stage has ended and they have returned it.
+    pub fn with_kv_loan(
+        header: &ModelHeader,
+        layer_range: Range<u32>,
+        share: Share,
         mut shards: Vec<Arc<LoadedShard>>,
         page_count: u32,
+        reservation: Option<Arc<dyn Send + Sync>>,
     ) -> Result<Self, EngineError> {
         ensure_argument!(page_count > 0, "page_count is 0; expected at least 1");
         let config = header.config.clone();
@@ -88,9 +103,10 @@ impl StageModel {
         let caches = Vec::from_iter(layers.iter().map(select_heads));
         layers.iter().zip(&caches).for_each(|((layer, _), (held, _))| sizes.include_layer(layer, &config, held));
         head.iter().for_each(|(head, _)| sizes.include_head(head));
-        let stage = Self {
+        let mut stage = Self {
             embedding: find_shard(ShardKey::Embedding),
-            cache: Arc::new(Mutex::new(KvCache::new(geometry, &caches, page_count as usize)?)),
+            cache: Arc::new(Mutex::new(KvCache::new(geometry, &caches, page_count as usize, reservation.is_some())?)),
+            kv_loan: None,
             workspaces: sizes.0.into_iter().map(|size| Workspace::new(&config, size)).collect::<Result<_, _>>()?,
             background_layers: Vec::new(),
             layers: Arc::new(StageLayers { config, layers, page_count, only_stores: false }),
@@ -100,6 +116,9 @@ impl StageModel {
             share,
             head,
         };
+        if let Some(reservation) = reservation {
+            stage.start_loan(reservation);
+        }
         stage.with_states(StateCapacity { state_count: 1, snapshot_count: 0 })
     }
 
@@ -157,6 +176,9 @@ impl StageModel {
 
     /// A prediction layer follows the stage's other layers.
     pub fn access_page(&mut self, page: u32, mut access: crate::PageAccess) -> Result<(), EngineError> {
+        if !matches!(access, crate::PageAccess::Export(_)) {
+            self.reclaim_page(page);
+        }
         if let Some(prediction) = &mut self.prediction {
             access = prediction.access_page(page, access)?;
         }
@@ -223,6 +245,7 @@ impl StageModel {
         segments: &mut [Segment],
         pass: LayerPass,
     ) -> Result<(), EngineError> {
+        self.reclaim_pages(pool, segments.iter().map(|segment| segment.page_table));
         let (index, layer_index) = (self.find_largest_workspace(), (layer - self.layer_range.start) as usize);
         let mut cache = self.cache.lock();
         self.workspaces[index].run_layer(
@@ -269,6 +292,7 @@ impl StageModel {
             source_page.max(destination_page) < page_count,
             "source_page {source_page} or destination_page {destination_page} is not below page_count {page_count}"
         );
+        self.reclaim_page(destination_page);
         self.cache.lock().copy_page(source_page as usize, destination_page as usize);
         if let Some(prediction) = &mut self.prediction {
             prediction.cache.copy_page(source_page as usize, destination_page as usize);

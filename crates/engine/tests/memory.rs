@@ -1,11 +1,17 @@
 //! Real memory use against the profile. This binary has one test, because it measures the whole process.
 #![cfg(target_os = "linux")]
 
-use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards};
+use layerpool_engine::{
+    ComputePool, ExpertReader, ExpertSource, Isa, PageAccess, RangeOpener, Sampler, Segment, StageModel, build_profile,
+    load_all_shards, load_pinned_weights,
+};
 use layerpool_model::SyntheticSpec;
-use layerpool_types::{PAGE_TOKENS, SamplingParameters, Share};
+use layerpool_types::{PAGE_TOKENS, SamplingParameters, ShardKey, Share};
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::io::{Cursor, Read};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 struct CountingAllocator(AtomicU64);
 
@@ -34,6 +40,50 @@ fn read_anonymous_bytes() -> u64 {
 
 #[test]
 fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
+    check_resident_stages();
+    check_stage_with_experts_on_disk();
+}
+
+/// The experts occupy the memory of the unwritten KV pages, and of no others.
+fn check_stage_with_experts_on_disk() {
+    const PAGE_COUNT: u32 = 1536;
+    let base = SyntheticSpec::build_small("qwen3moe");
+    let spec = SyntheticSpec { layer_count: 1, hidden_size: 512, feed_forward_size: 512, expert_count: 160, ..base };
+    let (model, key, mut bytes) = (spec.open_model().unwrap(), ShardKey::Layer(0), Vec::new());
+    model.open_shard(key).read_to_end(&mut bytes).unwrap();
+    let (header, bytes): (_, &[u8]) = (model.get_header(), bytes.leak());
+    let open_range: Arc<RangeOpener> =
+        Arc::new(|range| Ok(Box::new(Cursor::new(&bytes[range.start as usize..range.end as usize]))));
+    let profile = build_profile(header).unwrap();
+    let kv_bytes = profile.layers[0].kv_bytes_per_token * u64::from(PAGE_COUNT * PAGE_TOKENS);
+    let on_disk_bytes = kv_bytes.min(profile.count_pageable_bytes(0, Share::WHOLE));
+    let expected_bytes = profile.layers[0].resident_bytes - on_disk_bytes + kv_bytes + profile.scratch_bytes;
+
+    let (initial_bytes, start_time) = (read_anonymous_bytes(), Instant::now());
+    let reader = ExpertReader::new(2, Duration::MAX, || {});
+    let source = ExpertSource { open_range: open_range.clone(), reader, on_disk_bytes };
+    let shard = load_pinned_weights(header, (key, Share::WHOLE), Isa::detect_best(), &*open_range, source).unwrap();
+    let (cache, shards) = (shard.get_expert_cache().unwrap().clone(), vec![Arc::new(shard)]);
+    let mut stage =
+        StageModel::with_kv_loan(header, 0..1, Share::WHOLE, shards, PAGE_COUNT, Some(Arc::new(()))).unwrap();
+    for page in 0..PAGE_COUNT {
+        stage.access_page(page, PageAccess::Clear).unwrap();
+        while cache.get_status().resident_bytes < cache.get_status().capacity_bytes {
+            assert!(start_time.elapsed() < Duration::from_secs(120));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        if page % 16 == 15 {
+            let actual_bytes = read_anonymous_bytes() - initial_bytes;
+            assert!(actual_bytes <= expected_bytes, "page {page}: {actual_bytes} bytes exceed {expected_bytes}");
+            assert!(
+                actual_bytes + kv_bytes / 8 >= expected_bytes,
+                "page {page}: {actual_bytes} of {expected_bytes} bytes"
+            );
+        }
+    }
+}
+
+fn check_resident_stages() {
     const PAGE_COUNT: u32 = 40;
     let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
     for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa", "gpt-oss", "qwen35moe", "deepseek4", "glm5-next"]

@@ -99,6 +99,7 @@ pub struct SchedulerConfig {
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
     pub has_prediction_layer: bool,
+    pub has_experts_on_disk: bool,
     pub is_speculation_enabled: bool,
 }
 
@@ -135,6 +136,7 @@ impl SchedulerConfig {
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
             has_prediction_layer: chain.has_prediction_layer(),
+            has_experts_on_disk: chain.stages.iter().any(|stage| stage.get_on_disk_bytes() > 0),
             is_speculation_enabled: false,
         }
     }
@@ -274,7 +276,8 @@ impl Scheduler {
             SessionLimit::new(count_max_sessions(config.slot_count) as usize, config.max_session_count as usize);
         let mut scheduler = Self {
             config,
-            cache: PrefixCache::new(config.count_pages(), config.first_page_version),
+            cache: PrefixCache::new(config.count_pages(), config.first_page_version)
+                .limit_idle_pages(config.has_experts_on_disk),
             snapshot_cache: SnapshotCache::new(config.snapshot_count, config.first_page_version),
             is_linked: false,
             cache_digest: 0,

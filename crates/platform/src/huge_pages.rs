@@ -62,6 +62,13 @@ impl HugePageBuffer {
         }
     }
 
+    /// Makes a buffer that has not been written occupy only the base pages that will be. Returns their size.
+    pub fn disable_huge_pages(&self) -> usize {
+        #[cfg(target_os = "linux")]
+        let _ = self.mapping.advise(memmap2::Advice::NoHugePage);
+        get_page_bytes()
+    }
+
     /// Makes a range of `release_range` eligible for huge pages again.
     pub fn reuse_range(&self, range: Range<usize>) {
         let _pages = self.select_whole_pages(range.start..range.end.min(self.length - self.length % HUGE_PAGE_BYTES));
@@ -73,14 +80,18 @@ impl HugePageBuffer {
 
     /// The result counts from the start of the mapping.
     fn select_whole_pages(&self, range: Range<usize>) -> Range<usize> {
-        #[cfg(unix)]
-        let page_bytes = rustix::param::page_size();
-        #[cfg(windows)]
-        let page_bytes = 4096;
+        let page_bytes = get_page_bytes();
         assert!(range.end <= self.length, "range {range:?} exceeds length {}", self.length);
         let start = (self.offset + range.start).next_multiple_of(page_bytes);
         start..start.max((self.offset + range.end) / page_bytes * page_bytes)
     }
+}
+
+fn get_page_bytes() -> usize {
+    #[cfg(unix)]
+    return rustix::param::page_size();
+    #[cfg(windows)]
+    return 4096;
 }
 
 /// Spreads the pages over all NUMA nodes. Which thread reads an expert changes with every token, so no page has a home

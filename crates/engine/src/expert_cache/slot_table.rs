@@ -45,6 +45,8 @@ pub(super) struct StartedRead {
     pub expert: usize,
     pub first_term: usize,
     pub is_first_read: bool,
+    /// The read is cancelled once `SlotTable::get_generation` differs.
+    pub generation: u64,
 }
 
 /// The progress of one pass. Its runs are ordered: computed, the current wave, pending.
@@ -55,6 +57,7 @@ pub(super) struct PassState {
     pub is_background: bool,
 }
 
+#[derive(Default)]
 pub(super) struct SlotTable {
     experts: Vec<Expert>,
     /// One for each expert with terms, in the order of their terms. The first `slot_count` have memory.
@@ -63,6 +66,7 @@ pub(super) struct SlotTable {
     min_slot_count: usize,
     resident_count: usize,
     pass_count: u32,
+    generation: u64,
 }
 
 impl SlotTable {
@@ -84,11 +88,15 @@ impl SlotTable {
             end += term_count;
             Slot { first_term: end - term_count, term_count, expert: None }
         }));
-        Self { experts, slot_count: slots.len(), slots, min_slot_count, resident_count: 0, pass_count: 0 }
+        Self { experts, slot_count: slots.len(), slots, min_slot_count, ..Self::default() }
     }
 
     pub fn get_slot_count(&self) -> usize {
         self.slot_count
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation
     }
 
     /// The terms of the first `slot_count` slots, or of all.
@@ -117,16 +125,18 @@ impl SlotTable {
         self.resident_count == self.slots.len()
     }
 
-    /// Evicts the experts of the slots that lose their memory. Returns false, without a change, if one is loading. No
-    /// pass may be running when slots are removed.
-    pub fn resize_slots(&mut self, slot_count: usize) -> bool {
-        let mut removed_experts = self.slots[slot_count..].iter().filter_map(|slot| slot.expert);
-        if removed_experts.any(|expert| self.experts[expert].state == ExpertState::Loading) {
-            return false;
+    /// Evicts the experts of the slots that lose their memory. If one is loading, all reads are cancelled. No pass may be
+    /// running when slots are removed.
+    pub fn resize_slots(&mut self, slot_count: usize) {
+        let is_loading =
+            |slot: &Slot| slot.expert.is_some_and(|index| self.experts[index].state == ExpertState::Loading);
+        let loading_slots = Vec::from_iter((0..self.slots.len()).filter(|&slot| is_loading(&self.slots[slot])));
+        if loading_slots.last().is_some_and(|&slot| slot >= slot_count) {
+            self.generation += 1;
+            loading_slots.into_iter().for_each(|slot| self.clear_slot(slot));
         }
         (slot_count..self.slots.len()).for_each(|slot| self.clear_slot(slot));
         self.slot_count = slot_count;
-        true
     }
 
     /// Returns the number of `runs` whose expert is not loaded.
@@ -299,13 +309,18 @@ impl SlotTable {
         self.clear_slot(slot);
         let (slot, expert) = (&mut self.slots[slot], &mut self.experts[index]);
         (slot.expert, expert.state, expert.first_term) = (Some(index), ExpertState::Loading, slot.first_term as u32);
-        StartedRead { expert: index, first_term: slot.first_term, is_first_read: !expert.has_been_read }
+        StartedRead {
+            expert: index,
+            first_term: slot.first_term,
+            is_first_read: !expert.has_been_read,
+            generation: self.generation,
+        }
     }
 
     fn clear_slot(&mut self, slot: usize) {
         if let Some(index) = self.slots[slot].expert.take() {
-            self.experts[index].state = ExpertState::OnDisk;
-            self.resident_count -= 1;
+            let state = std::mem::take(&mut self.experts[index].state);
+            self.resident_count -= usize::from(state == ExpertState::Resident);
         }
     }
 }

@@ -68,6 +68,7 @@ impl StageModel {
         mut segments: Vec<OwnedSegment>,
     ) -> Result<(), EngineError> {
         self.check_layers(&(layer..layer.saturating_add(1)))?;
+        self.reclaim_pages(pool, segments.iter().map(|segment| &segment.page_table[..]));
         let row_count = segments.iter().map(|segment| segment.activations.len()).sum::<usize>() / self.get_row_width();
         let index = (1..self.workspaces.len())
             .filter(|&index| self.workspaces[index].max_row_count >= row_count)

@@ -207,7 +207,7 @@ impl StageModel {
         self.workspaces[0].reserve_arena(weights.count_arena_bytes(&config, &layer)?)?;
         let page_count = self.layers.page_count + DRAFT_PAGE_COUNT * session_count;
         let geometry = KvGeometry::from_config(&config)?;
-        let mut cache = KvCache::new(geometry, &[(geometry, layer.cache_kind)], page_count as usize)?;
+        let mut cache = KvCache::new(geometry, &[(geometry, layer.cache_kind)], page_count as usize, false)?;
         let window_count = if matches!(layer.cache_kind, CacheKind::Windowed { .. }) { session_count } else { 0 };
         let (index, windows) = (config.layer_count as u32, vec![Window::default(); window_count as usize]);
         let capacity = StateCapacity { state_count: 2 * session_count, snapshot_count: windows.is_empty().into() };

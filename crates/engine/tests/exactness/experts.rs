@@ -14,6 +14,7 @@ use std::io::{self, Cursor};
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const LENT_PAGE_COUNT: u32 = 64;
 
 /// The faults of all reads of experts.
 struct Disk {
@@ -59,10 +60,14 @@ struct PagedLayer {
     cache: Arc<ExpertCache>,
     disk: Arc<Disk>,
     pageable_bytes: u64,
+    /// Of one KV page of the whole layer.
+    page_bytes: u64,
+    /// The stage with the cache has a clone if it lends its KV pages.
+    reservation: Arc<()>,
 }
 
 impl PagedLayer {
-    /// `None` if `share` has no routed expert.
+    /// `None` if `share` has no routed expert. With an odd `seed`, the cache borrows the memory of `LENT_PAGE_COUNT` pages.
     fn new(model: &LastLayer, share: Share, on_disk_fraction: f64, stall_timeout: Duration, seed: u64) -> Option<Self> {
         let (header, isa) = (&model.header, Isa::detect_best());
         let layer = header.config.layer_count as u32 - 1;
@@ -74,15 +79,32 @@ impl PagedLayer {
         let source_disk = disk.clone();
         let open_range: Arc<RangeOpener> =
             Arc::new(move |range| Ok(source_disk.open_bytes(&bytes[range.start as usize..range.end as usize])));
-        let pageable_bytes = build_profile(header).unwrap().count_pageable_bytes(layer, share);
+        let profile = build_profile(header).unwrap();
+        let pageable_bytes = profile.count_pageable_bytes(layer, share);
+        let page_bytes = profile.layers[layer as usize].kv_bytes_per_token * u64::from(PAGE_TOKENS);
         let (reader, on_disk_bytes) =
             (ExpertReader::new(4, stall_timeout, || {}), pageable_bytes as f64 * on_disk_fraction);
         let source = ExpertSource { open_range: open_range.clone(), reader, on_disk_bytes: on_disk_bytes as u64 };
         let paged = load_pinned_weights(header, (key, share), isa, &*open_range, source).unwrap();
         let cache = paged.get_expert_cache()?.clone();
-        let stages = [load_shard(header, key, share, isa, &mut &model.bytes[..]).unwrap(), paged]
-            .map(|shard| StageModel::new(header, layer..layer + 1, share, vec![Arc::new(shard)], 1).unwrap());
-        Some(Self { stages, config: header.config.clone(), layer, cache, disk, pageable_bytes })
+        let (resident, reservation) =
+            (load_shard(header, key, share, isa, &mut &model.bytes[..]).unwrap(), Arc::new(()));
+        let lender = (seed % 2 == 1).then(|| reservation.clone() as Arc<dyn Send + Sync>);
+        let stages = [(resident, None), (paged, lender)].map(|(shard, lender)| {
+            let page_count = if lender.is_some() { LENT_PAGE_COUNT } else { 1 };
+            StageModel::with_kv_loan(header, layer..layer + 1, share, vec![Arc::new(shard)], page_count, lender)
+                .unwrap()
+        });
+        Some(Self {
+            stages,
+            config: header.config.clone(),
+            layer,
+            cache,
+            disk,
+            pageable_bytes,
+            page_bytes,
+            reservation,
+        })
     }
 
     fn draw_segment(&self, random: &mut ChaCha8Rng, row_count: usize) -> OwnedSegment {
@@ -154,7 +176,7 @@ fn open_model(architecture: &str, expert_type: Option<TensorType>) -> LastLayer 
     LastLayer { header, bytes }
 }
 
-/// Runs foreground batches beside a background one, while the cache is resized and reads fail. Returns the misses and
+/// Runs foreground batches beside a background one, while the cache is resized or returns KV memory, and reads fail. Returns the misses and
 /// the failed batches.
 fn assert_cache_is_exact(model: &LastLayer, seed: u64) -> (u64, u32) {
     let (random, mut failure_count) = (&mut ChaCha8Rng::seed_from_u64(seed), 0);
@@ -163,6 +185,7 @@ fn assert_cache_is_exact(model: &LastLayer, seed: u64) -> (u64, u32) {
     let draw_fraction = |random: &mut ChaCha8Rng| *[0.0, 0.1, 0.3, 0.7, 1.0].choose(random).unwrap();
     let Some(mut layer) = PagedLayer::new(model, share, draw_fraction(random), TIMEOUT, seed) else { return (0, 0) };
     let (mut pools, expected_pool) = (create_varied_pools(), &mut create_pool());
+    let mut unwritten_count = if seed % 2 == 1 { LENT_PAGE_COUNT } else { 0 };
     for step in 0..12 {
         let (pool, case) = (pools.choose_mut(random).unwrap(), format!("seed {seed}, step {step}"));
         let has_faults = step % 4 == 1;
@@ -181,6 +204,10 @@ fn assert_cache_is_exact(model: &LastLayer, seed: u64) -> (u64, u32) {
             results.push((layer.compute_sums(1, pool, &input), layer.compute_sums(0, expected_pool, &input).unwrap()));
             if batch_index == 1 {
                 layer.cache.resize_memory(on_disk_bytes, guard.clone());
+            } else if batch_index == 2 && unwritten_count > 0 {
+                unwritten_count = unwritten_count.saturating_sub(random.random_range(1..12));
+                layer.stages[1].access_page(LENT_PAGE_COUNT - 1 - unwritten_count, PageAccess::Clear).unwrap();
+                layer.stages[1].finish_reclaims(pool);
             }
         }
         pool.finish_background_passes();
@@ -193,9 +220,9 @@ fn assert_cache_is_exact(model: &LastLayer, seed: u64) -> (u64, u32) {
                 Err(error) => panic!("{case}: {error}"),
             }
         }
-        wait_until(|| Arc::strong_count(&guard) == 1);
-        let status = layer.cache.get_status();
-        assert!(status.capacity_bytes + on_disk_bytes <= status.total_bytes, "{case}: {status:?}");
+        assert_eq!(Arc::strong_count(&guard), 1, "{case}");
+        let (status, unused_bytes) = (layer.cache.get_status(), u64::from(unwritten_count) * layer.page_bytes);
+        assert!(status.capacity_bytes + on_disk_bytes <= status.total_bytes + unused_bytes, "{case}: {status:?}");
         if has_faults {
             *layer.disk.failure_probability.lock() = 0.0;
             wait_until(|| {
@@ -266,4 +293,30 @@ fn stalled_disk_fails_the_pass_and_holds_no_memory() {
     let cache = Arc::downgrade(&layer.cache);
     drop(layer);
     wait_until(|| cache.strong_count() == 0);
+}
+
+#[test]
+fn borrowed_memory_returns_while_the_disk_is_stalled_and_before_the_reservation_ends() {
+    let (model, random) = (open_model("qwen3moe", None), &mut ChaCha8Rng::seed_from_u64(0));
+    for is_stage_dropped in [false, true] {
+        let mut layer = PagedLayer::new(&model, Share::WHOLE, 1.0, TIMEOUT, 1).unwrap();
+        let (disk, cache, on_disk_bytes) = (layer.disk.clone(), layer.cache.clone(), layer.pageable_bytes / 2);
+        layer.wait_until_full();
+        let gate = disk.gate.write();
+        // The further slots start to load.
+        cache.resize_memory(on_disk_bytes, ());
+        std::thread::sleep(Duration::from_millis(50));
+        let count_missing_bytes = || cache.get_status().total_bytes - cache.get_status().capacity_bytes;
+        assert!(count_missing_bytes() < on_disk_bytes - layer.page_bytes * u64::from(LENT_PAGE_COUNT / 2));
+        if is_stage_dropped {
+            drop(layer.stages);
+            assert!(count_missing_bytes() >= on_disk_bytes && Arc::strong_count(&layer.reservation) == 1);
+            continue;
+        }
+        layer.stages[1].access_page(LENT_PAGE_COUNT - 1, PageAccess::Clear).unwrap();
+        assert!(count_missing_bytes() >= on_disk_bytes);
+        drop(gate);
+        layer.wait_until_full();
+        layer.run_rows(random, 100).unwrap();
+    }
 }

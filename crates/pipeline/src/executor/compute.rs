@@ -153,6 +153,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                 Command::AccessPages(id, task) => {
                     if let Some(executor) = executors.get_mut(&id) {
                         task(executor.get_model_mut());
+                        executor.get_model_mut().finish_reclaims(&mut pool);
                     }
                 }
                 Command::SetDrafter(executor) => drafter = executor,

@@ -49,6 +49,8 @@ pub struct PrefixCache {
     empty_pages: Vec<u32>,
     /// Unreferenced pages by (`release_order`, index). Children are released before parents, so the first is a leaf.
     idle_pages: BTreeSet<(u64, u32)>,
+    /// While more pages are idle, an allocation evicts one instead of taking an empty one.
+    max_idle_count: usize,
     release_count: u64,
     last_version: u64,
 }
@@ -95,9 +97,16 @@ impl PrefixCache {
             roots: Vec::new(),
             empty_pages: (0..page_count).rev().collect(),
             idle_pages: BTreeSet::new(),
+            max_idle_count: usize::MAX,
             release_count: 0,
             last_version: first_version,
         }
+    }
+
+    /// With `has_experts_on_disk`, leaves as many pages unwritten as it can beside a quarter that are idle, because the
+    /// experts borrow their memory. Reading a conversation's stored pages takes less than a token's experts.
+    pub fn limit_idle_pages(self, has_experts_on_disk: bool) -> Self {
+        Self { max_idle_count: if has_experts_on_disk { self.pages.len() / 4 } else { usize::MAX }, ..self }
     }
 
     /// The length of the longest cached prefix of `tokens` that a request for the prompt of `prompt_hash` may reuse, and
@@ -165,7 +174,8 @@ impl PrefixCache {
     /// Grows `table` to cover `position_count` positions. The caller's reservation guarantees unreferenced pages.
     pub fn extend_table(&mut self, table: &mut PageTable, position_count: usize) {
         while table.pages.len() * PAGE_LENGTH < position_count {
-            let index = self.empty_pages.pop().unwrap_or_else(|| self.evict_oldest_page());
+            let index = self.empty_pages.pop_if(|_| self.idle_pages.len() <= self.max_idle_count);
+            let index = index.unwrap_or_else(|| self.evict_oldest_page());
             let parent = table.pages.last().copied();
             self.last_version = self.last_version.wrapping_add(1);
             table.allocations.push(PageAllocation { page: index, version: self.last_version });
@@ -316,6 +326,28 @@ impl PrefixCache {
         match parent {
             Some(index) => &mut self.pages[index as usize].children,
             None => &mut self.roots,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chain_with_experts_on_disk_writes_only_its_used_pages_and_a_quarter() {
+        let root_key = crate::get_page_format(ContentHash([0; 32])).derive_request_root(Default::default());
+        for (has_experts_on_disk, expected_page) in [(false, 63), (true, 19)] {
+            let (mut cache, mut last_page) = (PrefixCache::new(64, 0).limit_idle_pages(has_experts_on_disk), 0);
+            for token in 0..100 {
+                let (mut table, tokens) = (PageTable::new(root_key), [token; 4 * PAGE_LENGTH]);
+                cache.extend_table(&mut table, tokens.len());
+                cache.confirm_tokens(&mut table, &tokens, 0);
+                last_page = table.pages.iter().copied().fold(last_page, u32::max);
+                cache.release_table(&mut table);
+                assert_eq!(cache.find_prefix(root_key, &[token.saturating_sub(3); 512], None).0, 4 * PAGE_LENGTH);
+            }
+            assert_eq!(last_page, expected_page);
         }
     }
 }

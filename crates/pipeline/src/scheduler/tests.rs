@@ -60,6 +60,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     },
     prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
     has_prediction_layer: false,
+    has_experts_on_disk: false,
     is_speculation_enabled: true,
 };
 

@@ -280,7 +280,9 @@ impl Attempt {
         let (chain, stage) = (self.assignment.chain.clone(), stage.clone());
         run_at_lowest_priority(move || {
             let page_count = if metadata.is_some() { chain.get_page_count() } else { chain.slot_count };
-            let mut model = StageModel::new(&header, stage.get_layers(), stage.share, shards.clone(), page_count)?;
+            let lender = (stage.get_on_disk_bytes() > 0).then(|| reservation.clone() as Arc<dyn Send + Sync>);
+            let mut model =
+                StageModel::with_kv_loan(&header, stage.get_layers(), stage.share, shards.clone(), page_count, lender)?;
             if let Some(metadata) = metadata {
                 model = model.with_slots(chain.slot_count)?.with_vocabulary(&metadata.vocabulary)?;
             }
