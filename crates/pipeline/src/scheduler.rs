@@ -92,6 +92,8 @@ pub struct SchedulerConfig {
     pub window_rows: u32,
     /// The most of them that one stage holds. With one decode row for each session, they fill its buffers.
     pub buffer_rows: u32,
+    /// Further rows in the window and in the buffers, which only the drafts of decode steps may use.
+    pub reserved_draft_rows: u32,
     /// The depth of the pipeline.
     pub group_count: usize,
     /// The most works of one session in flight.
@@ -114,8 +116,10 @@ impl SchedulerConfig {
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
         let group_count = list_groups(&chain.stages).count();
         let chunk_count = count_active_chunks(&chain.stages);
+        let reserved_draft_rows = profile.max_batch_rows / window::DRAFT_RESERVE_DIVISOR;
         let count_prompt_rows = |chunk_count| {
-            count_window_rows(profile.max_batch_rows, chunk_count).saturating_sub(max_session_count).max(chunk_rows)
+            let decode_rows = max_session_count + reserved_draft_rows;
+            count_window_rows(profile.max_batch_rows, chunk_count).saturating_sub(decode_rows).max(chunk_rows)
         };
         Self {
             epoch: chain.epoch,
@@ -131,6 +135,7 @@ impl SchedulerConfig {
             chunk_cost: ChunkCost::from_profile(profile),
             window_rows: count_prompt_rows(chunk_count),
             buffer_rows: count_prompt_rows(1),
+            reserved_draft_rows,
             group_count,
             session_chunk_count: count_session_chunks(chunk_count),
             decode_cost: DecodeCost::from_profile(profile),

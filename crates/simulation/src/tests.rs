@@ -185,3 +185,21 @@ fn drift_slows_a_lone_token_by_the_factors_of_its_machines() {
     assert!((1.1..1.35).contains(&(drifting / planned)), "{drifting} s against {planned} s");
     assert!((2.5..3.5).contains(&(slow / planned)), "{slow} s against {planned} s");
 }
+
+#[test]
+fn chat_keeps_its_drafts_beside_a_prompt_that_fills_the_window() {
+    let [drafted_rate, plain_rate] = [" --draft=synthetic:micro,layers=1", ""].map(|draft| {
+        let (layout, _) = plan_twenty(&format!("--model=synthetic:studio{draft}"));
+        let (mut ring, mut token_count) = (ring::Ring::new(&layout, 0), 0.0);
+        ring.submit_request(1, GenerationRequest::new(vec![1; 28], 2000));
+        ring.submit_request(2, GenerationRequest { user_key: 2, ..GenerationRequest::new(vec![2; 30_000], 1) });
+        loop {
+            match ring.run_until_event().unwrap() {
+                (1, GenerationEvent::Token(_)) => token_count += 1.0,
+                (2, GenerationEvent::Token(_)) => break token_count / ring.get_elapsed_seconds(),
+                _ => {}
+            }
+        }
+    });
+    assert!(drafted_rate > 1.5 * plain_rate, "{drafted_rate} tokens/s, against {plain_rate}");
+}

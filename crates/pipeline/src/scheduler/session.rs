@@ -326,6 +326,12 @@ impl Session {
         self.count_unissued_rows() > 0 || drafts.list_drafts(tokens).next().is_some_and(is_useful)
     }
 
+    /// At least the drafts of its decode steps that a stage may still hold.
+    pub fn count_draft_rows(&self) -> u32 {
+        let steps = self.in_flight.iter().filter(|work| work.is_decode);
+        steps.map(|work| work.draft_row_count).chain(self.dropped_row_count).sum()
+    }
+
     /// The issued positions whose tokens are known, so that no later row replaces their KV.
     pub fn count_valid_rows(&self) -> usize {
         self.issued_count.min(self.request.prompt.len())

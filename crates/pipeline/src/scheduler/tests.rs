@@ -49,6 +49,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     },
     window_rows: 160,
     buffer_rows: 160,
+    reserved_draft_rows: 0,
     group_count: 2,
     session_chunk_count: 3,
     decode_cost: DecodeCost {
@@ -299,7 +300,8 @@ impl MockChain {
             }
         }
         let row_counts = self.pending.values().flatten().map(|(work, _)| work.row_count - u32::from(work.is_decode()));
-        assert!(row_counts.sum::<u32>() <= self.scheduler.config.window_rows);
+        let SchedulerConfig { window_rows, reserved_draft_rows, .. } = self.scheduler.config;
+        assert!(row_counts.sum::<u32>() <= window_rows + reserved_draft_rows);
     }
 
     /// Runs the oldest work of a random slot, and returns whether there was any.

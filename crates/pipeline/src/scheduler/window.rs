@@ -4,6 +4,9 @@
 use super::{Scheduler, session::Session};
 use std::time::Instant;
 
+/// `SchedulerConfig::reserved_draft_rows` is this part of a batch. See `journal/drafts-at-full-size.md`.
+pub(super) const DRAFT_RESERVE_DIVISOR: u32 = 8;
+
 impl Scheduler {
     /// The first stage has passed chunks on. Of all those that `poll_output` has returned, it holds `row_count` rows.
     pub fn handle_buffered_rows(&mut self, row_count: u32, now: Instant) {
@@ -30,9 +33,14 @@ impl Scheduler {
     }
 
     /// Decode steps never wait for a link, so all their drafts must fit one stage. They leave room for a chunk, so that
-    /// they cannot starve prompts.
+    /// they cannot starve prompts, and have a reserve, so that long prompts cannot starve them.
     pub(super) fn count_free_draft_rows(&self) -> u32 {
         let max_rows = self.config.buffer_rows.min(self.config.window_rows);
-        max_rows.saturating_sub(self.window_row_count + self.config.chunk_rows)
+        let shared_rows = max_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
+        if shared_rows >= self.config.reserved_draft_rows {
+            return shared_rows;
+        }
+        let draft_rows = self.list_sessions().map(|(_, session)| session.count_draft_rows()).sum();
+        shared_rows.max(self.config.reserved_draft_rows.saturating_sub(draft_rows))
     }
 }
