@@ -13,6 +13,8 @@ use std::cmp::Reverse;
 
 /// The best ranked hosts that are always considered.
 const SHORTLIST_HOST_COUNT: usize = 16;
+/// Drafts keep several stages busy for each session, so longer chains pay. See `journal/drafts-at-full-size.md`.
+const DRAFTED_SHORTLIST_HOST_COUNT: usize = 32;
 /// Up to this many hosts, feasibility is decided exactly, in `2^n * n` steps.
 const EXACT_FEASIBILITY_HOST_COUNT: usize = 14;
 /// Scattered orders from which the local search starts even though they are worse than the best one.
@@ -54,11 +56,13 @@ pub(crate) fn shortlist_hosts<'a>(capacity: &Capacity, ranked: Vec<Host<'a>>) ->
     let (mut new_host_count, mut covered_count) = (0, 0);
     let kept_count: usize = ranked.iter().filter_map(|host| Some(host.current_layers.as_ref()?.len())).sum();
     let needed_count = layer_count.saturating_sub(kept_count);
+    let has_drafts = capacity.context.traffic.draft_acceptance > 0.0;
+    let min_host_count = if has_drafts { DRAFTED_SHORTLIST_HOST_COUNT } else { SHORTLIST_HOST_COUNT };
     for host in ranked {
         let is_needed = covered_count < needed_count * 3 / 2 && new_host_count < layer_count;
         if host.current_layers.is_some() {
             shortlist.push(host);
-        } else if new_host_count < SHORTLIST_HOST_COUNT || is_needed {
+        } else if new_host_count < min_host_count || is_needed {
             new_host_count += 1;
             covered_count += capacity.estimate_layer_count(&host);
             shortlist.push(host);

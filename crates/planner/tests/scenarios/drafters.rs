@@ -83,3 +83,12 @@ fn every_chain_has_one_drafter_and_keeps_it() {
     simulation.pool.nodes.get_mut(&build_node_id(3)).unwrap().availability = Availability::Paused;
     assert_eq!(assign_drafters(&simulation, &before)[&build_node_id(2)].chains.len(), 2);
 }
+
+#[test]
+fn drafted_chain_spreads_over_more_machines_than_its_memory_needs() {
+    let mut simulation = build_simulation(&["equal 25 200 50 CABLE"]);
+    let draft = DraftModel { hash: ContentHash([9; 32]), profile: build_workload("micro", 1, 4096).profile };
+    simulation.pool.draft = Some(draft);
+    simulation.run_until_active();
+    assert_eq!(simulation.chains[0].chain.stages.len(), 24);
+}
