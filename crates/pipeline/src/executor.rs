@@ -10,6 +10,7 @@ mod group_selection;
 mod passes;
 mod prediction;
 mod queue;
+mod replay;
 mod sampling;
 mod segments;
 mod selection;
@@ -92,6 +93,8 @@ pub trait ExecutorContext: Send + Sync {
     fn poll_members(&self) {}
     /// `work` has passed all layers of the stage.
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
+    /// `activations` are the output of `work`, for the next stage.
+    fn retain_rows(&self, _work: &Work, _activations: &[f32]) {}
     fn report_violation(&self, fence: Fence, reason: String);
     fn record_busy_time(&self, duration: Duration);
     fn record_lone_exchange(&self, _duration: Duration) {}
@@ -322,6 +325,9 @@ impl Executor {
         slot.next_positions = Some(known_end..=work.get_end_position());
         slot.page_table.splice(work.kept_page_count as usize.., work.new_pages.iter().copied());
         let activations = match input {
+            WorkInput::Activations(activations) if work.skips_layers(&self.layers) => {
+                return self.skip_work(work, activations);
+            }
             WorkInput::Activations(activations) => activations,
             WorkInput::Tokens(tokens) => {
                 let mut activations = vec![0.0; tokens.len() * self.resources.model.get_row_width()];

@@ -60,6 +60,8 @@ pub(crate) fn create_work(fence: Fence) -> Work {
             ..Default::default()
         })),
         prediction: None,
+        replayed_layers: None,
+        row_keys: Vec::new(),
         next_layer: 8,
         timing: Timing::default(),
     }
@@ -69,6 +71,7 @@ fn list_streams() -> Vec<Vec<u8>> {
     let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
     let (allocation, key) = create_page(fence);
     let restore = PageMessage::Restore(RestoreRequest {
+        row_keys: Default::default(),
         slot: 1,
         pages: vec![(allocation, key)],
         segment_keys: vec![(0, vec![key])],

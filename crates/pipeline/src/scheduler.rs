@@ -21,6 +21,7 @@ mod progress;
 mod prompt_order;
 pub mod prompt_priority;
 mod ranking;
+mod replay;
 mod reuse;
 mod session;
 mod session_limit;
@@ -158,6 +159,11 @@ impl SchedulerConfig {
 
     fn has_state(&self) -> bool {
         self.snapshot_count > 0
+    }
+
+    /// A state cannot skip rows, and a single group has no other stages.
+    fn can_replay(&self) -> bool {
+        !self.has_state() && self.group_count > 1
     }
 
     fn count_pages(&self) -> u32 {

@@ -6,6 +6,7 @@ mod lease_file;
 pub mod leases;
 pub mod protocol;
 pub mod request_table;
+pub mod retained_rows;
 #[cfg(test)]
 mod simulation;
 mod stage_pages;

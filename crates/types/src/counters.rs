@@ -40,6 +40,9 @@ pub struct CacheHits {
     /// Some stage read them from the disk of another node.
     pub peer_tokens: u64,
     pub computed_tokens: u64,
+    /// Those of `computed_tokens` that skipped the stages which still had their KV.
+    #[serde(default)]
+    pub replayed_tokens: u64,
 }
 
 impl std::ops::AddAssign for CacheHits {
@@ -48,6 +51,7 @@ impl std::ops::AddAssign for CacheHits {
         self.disk_tokens += other.disk_tokens;
         self.peer_tokens += other.peer_tokens;
         self.computed_tokens += other.computed_tokens;
+        self.replayed_tokens += other.replayed_tokens;
     }
 }
 

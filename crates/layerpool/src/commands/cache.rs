@@ -47,7 +47,7 @@ fn format_caches(mut members: Vec<MemberCache>) -> String {
         let copies = if cache.pending_source_count == 0 { "complete" } else { "incomplete" };
         rows.push([name, stored, written, cache.damaged_file_count.to_string(), copies.into()]);
     }
-    let CacheHits { memory_tokens, disk_tokens, peer_tokens, computed_tokens } = hits;
+    let CacheHits { memory_tokens, disk_tokens, peer_tokens, computed_tokens, .. } = hits;
     format!(
         "{}\nPrompt tokens since the machines started: {memory_tokens} from memory, {disk_tokens} from disk, \
          {peer_tokens} from another machine, {computed_tokens} computed\n",

@@ -88,6 +88,9 @@ impl Worker {
                     effect => _ = attempts[&id].0.send(effect),
                 }
             }
+            if !core.has_tasks() {
+                self.host.release_retained_rows();
+            }
             let (report, outcome) = (core.build_report(), core.build_drafter_outcome());
             self.reports.send_if_modified(|current| std::mem::replace(current, report) != *current);
             if std::mem::replace(&mut published_outcome, outcome.clone()) != outcome {

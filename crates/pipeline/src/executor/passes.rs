@@ -123,6 +123,7 @@ impl Executor {
         for mut job in jobs {
             self.queue.record_timing(&mut job, Duration::ZERO, self.context.get_time());
             if self.get_stage().share.is_last() {
+                self.context.retain_rows(&job.work, &job.activations);
                 self.context.send_frame(Frame::Work(fence, job.work, job.activations));
             }
         }

@@ -31,6 +31,8 @@ impl TestStage {
 
     fn push_modified_job(&mut self, slot: usize, row_count: u32, kind: WorkKind, modify: impl FnOnce(Work) -> Work) {
         let work = Work {
+            replayed_layers: None,
+            row_keys: Vec::new(),
             images: None,
             buffer_permit: Default::default(),
             slot: slot as u32,

@@ -160,8 +160,12 @@ pub struct Work {
     pub state: StateAccess,
     /// Present if the last stage drafts with a prediction layer.
     pub prediction: Option<Box<PredictionRequest>>,
-    /// The layer that these rows enter next. Only running a layer increments it.
+    /// The layer that these rows enter next. Only running a layer increments it, or skipping it in a replay.
     pub next_layer: u32,
+    /// Present on a chunk that runs only in these layers, since the stages of all others have restored its KV.
+    pub replayed_layers: Option<Range<u32>>,
+    /// One for each row, under which the stages retain their output. Empty if they do not.
+    pub row_keys: Vec<PageKey>,
     /// Only on the way from the scheduler to the first stage's executor.
     #[serde(skip)]
     pub images: Option<Box<layerpool_engine::ImageRows>>,
@@ -174,6 +178,10 @@ pub struct Work {
 impl Work {
     pub fn is_decode(&self) -> bool {
         matches!(self.kind, WorkKind::Decode { .. })
+    }
+
+    pub fn skips_layers(&self, layers: &Range<u32>) -> bool {
+        self.replayed_layers.as_ref().is_some_and(|replayed| !replayed.contains(&layers.start))
     }
 
     /// Whether its first row is a draft too, so that the completion of an earlier work decides on all of it.
@@ -341,9 +349,17 @@ pub struct RestoreRequest {
     pub segment_keys: Vec<(u32, Vec<PageKey>)>,
     /// The longest time for reading one page.
     pub page_timeout: Duration,
+    /// Of the last rows of `pages`. The stages keep those that they have retained, for a replay.
+    pub row_keys: RowKeys,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowKeys {
+    pub start_position: u32,
+    pub keys: Vec<PageKey>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreResult {
     pub slot: u32,
     /// The leading pages that every stage has in memory.
@@ -352,13 +368,25 @@ pub struct RestoreResult {
     pub segment_row_count: u32,
     /// The most pages that a stage has read from other nodes.
     pub remote_page_count: u32,
+    pub stages: Vec<RestoredStage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredStage {
+    pub layers: Range<u32>,
+    /// The leading rows of the request that it has in memory.
+    pub row_count: u32,
+    /// The rows whose output it can supply.
+    pub retained_positions: Range<u32>,
 }
 
 impl RestoreResult {
-    pub fn combine_with(self, other: Self) -> Self {
+    pub fn combine_with(mut self, mut other: Self) -> Self {
+        let mut stages = std::mem::take(&mut other.stages);
+        stages.append(&mut self.stages);
         let remote_page_count = self.remote_page_count.max(other.remote_page_count);
         let shorter = std::cmp::min_by_key(self, other, |result| (result.page_count, result.segment_row_count));
-        Self { remote_page_count, ..shorter }
+        Self { remote_page_count, stages, ..shorter }
     }
 }
 

@@ -95,7 +95,9 @@ impl Scheduler {
     fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {
         let (positions, unissued_rows) = (session.cached_tokens..session.prompt_length, session.count_unissued_rows());
         let row_limit = self.choose_chunk_limit(session.issued_count, positions, self.measure_load(session));
-        let known_row_count = choose_chunk_rows(unissued_rows.min(session.count_encoded_rows()), row_limit);
+        let replayed_rows = session.get_replay().map(|replay| (replay.end_position - session.issued_count) as u32);
+        let known_row_count =
+            choose_chunk_rows(replayed_rows.unwrap_or(unissued_rows).min(session.count_encoded_rows()), row_limit);
         let kind = WorkKind::Prompt { remaining_rows: unissued_rows - known_row_count };
         (known_row_count <= self.count_free_window_rows(session, unissued_rows)).then_some(WorkPlan {
             kind,
@@ -171,6 +173,9 @@ impl Scheduler {
             self.branch_count += 1;
             (session.next_work_id, session.surprisal) = (WorkId { branch: self.branch_count, sequence: 0 }, 0.0);
         }
+        let replayed_layers = session.get_replay().map(|replay| replay.layers.clone());
+        let known_positions = start_position..start_position + known_row_count as usize;
+        let row_keys = self.config.can_replay().then(|| session.build_work_keys(known_positions, &draft_tokens));
         session.issued_count += tokens.len();
         session.surprisal -= drafts.iter().map(|draft| draft.confidence.ln()).sum::<f32>();
         session.stream.drafts.record_issued_drafts(&drafts);
@@ -201,6 +206,8 @@ impl Scheduler {
             state: session.build_state_access(slot, start_position, &mut self.snapshot_cache),
             prediction: draft_costs.map(|costs| Box::new(PredictionRequest { tokens: tokens.clone(), costs })),
             next_layer: 0,
+            replayed_layers,
+            row_keys: row_keys.unwrap_or_default(),
             images: session.build_image_rows(),
             buffer_permit: Default::default(),
             timing: Timing { queue_nanoseconds: hold_time.as_nanos() as u64, ..Timing::default() },

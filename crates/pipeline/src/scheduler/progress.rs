@@ -75,7 +75,7 @@ impl Scheduler {
             is_timed: true,
         };
         let has_only_text = source.request.images.find_next_tile(source.cached_tokens).is_none();
-        let is_timed = has_only_text && position >= source.cached_tokens + MIN_TIMED_TOKENS;
+        let is_timed = has_only_text && source.replay.is_none() && position >= source.cached_tokens + MIN_TIMED_TOKENS;
         if now - source.progress_reported_at >= REPORT_INTERVAL {
             source.progress_reported_at = now;
             for session in self.slots.iter().flatten().filter(|session| session.accepts_tokens()) {

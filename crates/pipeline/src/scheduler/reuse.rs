@@ -3,6 +3,7 @@
 use super::{
     Output, Scheduler,
     checkpoints::hash_prompt,
+    replay::plan_replay,
     session::{Session, SessionState},
 };
 use crate::{
@@ -58,7 +59,14 @@ impl Scheduler {
         self.cache.extend_table(&mut session.table, token_count);
         let allocations = std::mem::take(&mut session.table.allocations);
         let page_timeout = timeout / allocations.len() as u32;
-        let mut request = RestoreRequest { slot, pages: Vec::new(), segment_keys: Vec::new(), page_timeout };
+        let row_keys = self.config.can_replay().then(|| session.build_restore_keys(key, start..token_count));
+        let mut request = RestoreRequest {
+            slot,
+            pages: Vec::new(),
+            segment_keys: Vec::new(),
+            page_timeout,
+            row_keys: row_keys.unwrap_or_default(),
+        };
         for (index, tokens) in session.request.prompt[start..token_count].chunks(PAGE_LENGTH).enumerate() {
             if session.has_output() && index + SEGMENTED_PAGE_COUNT >= allocations.len() {
                 let lengths = 1..=tokens.len().min(PAGE_LENGTH - 1);
@@ -87,11 +95,18 @@ impl Scheduler {
         }
         let SessionState::ReadingPages { token_count } = session.state else { return };
         let restored_count = result.page_count as usize * PAGE_LENGTH + result.segment_row_count as usize;
-        let end = token_count.min(session.table.confirmed_count + restored_count);
+        let read_position = session.table.confirmed_count;
+        let end = token_count.min(read_position + restored_count);
         let read_count = end.min(session.prompt_length - 1).saturating_sub(session.count_reusable_tokens(&self.cache));
         let remote_count = read_count.min(result.remote_page_count as usize * PAGE_LENGTH);
         session.restored_tokens = (read_count - remote_count, remote_count);
         self.cache.confirm_tokens(&mut session.table, &session.request.prompt[..end], session.request.conversation_key);
+        // Memory may have more rows, in other pages than those that the stages have just read into.
+        if self.config.can_replay() && session.count_reusable_tokens(&self.cache) == end {
+            let missing_positions = end..token_count.min(session.prompt_length - 1);
+            session.replay = plan_replay(&result.stages, read_position, missing_positions);
+        }
+        tracing::debug!(result.slot, end, token_count, ?session.replay, "restored a session");
         self.start_running(result.slot as usize, now);
         self.advance_sessions(now);
     }
@@ -180,7 +195,10 @@ impl Scheduler {
         // A page copy references its source too, which must fit the reservation.
         let may_copy = session.prompt_length.div_ceil(PAGE_LENGTH) < session.reserved_page_count as usize;
         let tokens = &session.request.prompt[..max_cached_count.min(session.count_reusable_tokens(&self.cache))];
-        self.cache.acquire_prefix(&mut session.table, tokens, may_copy);
+        // The table of a replay also has the pages that only some stages have restored.
+        if session.replay.is_none() {
+            self.cache.acquire_prefix(&mut session.table, tokens, may_copy);
+        }
         (session.cached_tokens, session.issued_count) = (session.table.confirmed_count, session.table.confirmed_count);
         (session.state, session.running_since, session.progress_reported_at) = (SessionState::Running, now, now);
         let (disk_count, peer_count) = session.restored_tokens;
@@ -189,6 +207,8 @@ impl Scheduler {
             disk_tokens: disk_count as u64,
             peer_tokens: peer_count as u64,
             computed_tokens: (session.prompt_length - session.cached_tokens) as u64,
+            replayed_tokens: session.replay.as_ref().map_or(0, |replay| replay.end_position - session.cached_tokens)
+                as u64,
         }));
     }
 }

@@ -7,6 +7,7 @@ use super::{
     drafting::{Calibration, Draft, DraftCosts, RetryDrafter, StreamDrafts},
     overtaking::StepHold,
     ranking::Turn,
+    replay::Replay,
     snapshots::SessionSnapshots,
     storage::StoredPrefix,
     tiles::OpenTile,
@@ -220,6 +221,7 @@ pub(super) struct Session {
     pub restored_tokens: (usize, usize),
     /// The position of the last stored checkpoint within the prompt, or zero.
     pub stored_checkpoint_position: usize,
+    pub replay: Option<Replay>,
     pub table: PageTable,
     pub snapshots: SessionSnapshots,
     /// Positions that were cached or sent into the chain, without those from a rejected draft on.
@@ -262,6 +264,7 @@ impl Session {
             cached_tokens: 0,
             restored_tokens: (0, 0),
             stored_checkpoint_position: 0,
+            replay: None,
             issued_count: 0,
             announced_page_count: 0,
             stored: StoredPrefix::new(root_key, now),

@@ -30,6 +30,11 @@ impl StoredPrefix {
     pub fn new(root_key: PageKey, now: Instant) -> Self {
         Self { position_count: 0, parent_key: root_key, extended_at: now }
     }
+
+    /// The first position of the page that is not stored whole, and that page's parent key.
+    pub fn get_open_page(&self) -> (usize, PageKey) {
+        (self.position_count - self.position_count % PAGE_LENGTH, self.parent_key)
+    }
 }
 
 /// The key of the page that ends with the last of `tokens`.

@@ -4,6 +4,7 @@ use super::{
     host::StageHost,
     protocol::{Action, StageProtocol, StageStatus},
     request_table::SubmittedRequest,
+    retained_rows::RetainedRows,
     stage_pages::{PageWriter, StagePages},
     statistics::Statistics,
     tile_encoder::TileEncoder,
@@ -324,6 +325,7 @@ pub struct ExecutorDriver {
     pub members: MemberSender,
     pub member_readers: MemberReaders,
     pub page_writer: PageWriter,
+    pub retained_rows: RetainedRows,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub statistics: Arc<Statistics>,
 }
@@ -347,6 +349,10 @@ impl ExecutorContext for ExecutorDriver {
 
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {
         self.page_writer.store_work(model, fence, work);
+    }
+
+    fn retain_rows(&self, work: &Work, activations: &[f32]) {
+        self.retained_rows.insert_rows(work.next_layer, &work.row_keys, activations);
     }
 
     fn report_violation(&self, fence: Fence, reason: String) {

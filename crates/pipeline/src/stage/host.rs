@@ -28,6 +28,7 @@ use crate::{
         lease_file::LeaseFile,
         leases::LeaseTable,
         protocol::{StageConfig, StageProtocol, StageStatus},
+        retained_rows::RetainedRows,
         stage_pages::StagePages,
         statistics::Statistics,
         tile_encoder::TileEncoder,
@@ -73,6 +74,7 @@ pub struct StageHost {
     pub(super) lease_file: LeaseFile,
     stages: Mutex<HashMap<StageAddress, Registration>>,
     stage_start: Notify,
+    retained_rows: RetainedRows,
     next_id: AtomicU64,
     scheduler_options: SchedulerOptions,
 }
@@ -117,6 +119,7 @@ impl StageHost {
             statistics,
             stages: Mutex::default(),
             stage_start: Notify::new(),
+            retained_rows: RetainedRows::default(),
             lease_file: LeaseFile::start_writer(lease_path),
             next_id: AtomicU64::new(0),
             scheduler_options,
@@ -155,6 +158,7 @@ impl StageHost {
     /// Forgets the idle pages of the chains that begin on this node, and the output of interrupted requests.
     pub fn clear_cache(&self) {
         self.retry_drafts.clear_entries();
+        self.retained_rows.clear_rows();
         self.compute.send_command(Command::Draft(DraftTask::ClearCache));
         for stage in self.stages.lock().values() {
             _ = stage.commands.send(StageCommand::ClearCache);
@@ -178,6 +182,11 @@ impl StageHost {
             Some(is_idle) => is_idle,
             None => self.count_stored_leases(chain).await == 0,
         }
+    }
+
+    /// Frees the output rows that stopped stages have retained for their successors.
+    pub fn release_retained_rows(&self) {
+        self.retained_rows.clear_rows();
     }
 
     /// Forgets the leases of the chains that have left the plan.
@@ -216,9 +225,13 @@ impl StageHost {
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
         let limits = BatchLimits::from_profile(profile, &chain, self.compute.thread_count);
         let scheduler = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
+        self.retained_rows.set_capacity(chain.stages[stage_index].memory.get_total_bytes());
         let config = StageConfig {
             address,
             stage_count,
+            layers: chain.stages[stage_index].get_layers(),
+            share: chain.stages[stage_index].share,
+            retained_rows: self.retained_rows.clone(),
             peer_members: chain.list_peer_members(stage_index).collect(),
             scheduler: if stage_index == 0 { scheduler.apply_options(self.scheduler_options) } else { scheduler },
             stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.leases).unwrap_or_default(),
@@ -261,6 +274,7 @@ impl StageHost {
             members: members.clone(),
             member_readers: member_readers.clone(),
             page_writer: pages.writer.clone(),
+            retained_rows: self.retained_rows.clone(),
             commands: command_sender.clone(),
             statistics: self.statistics.clone(),
         };

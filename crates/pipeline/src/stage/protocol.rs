@@ -16,6 +16,7 @@
 //!
 //! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
+mod replay;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ mod tests;
 use super::{
     leases::{LeaseQuery, LeaseTable, Leases},
     request_table::RequestTable,
+    retained_rows::{PinnedRows, RetainedRows},
 };
 use crate::{
     executor::{ExecutorCommand, Submission, WorkInput},
@@ -36,10 +38,11 @@ use crate::{
     },
     scheduler::{Output, Scheduler, SchedulerConfig},
 };
-use layerpool_types::{ChainPhase, DrafterKind, GenerationEvent, StreamSummary};
+use layerpool_types::{ChainPhase, DrafterKind, GenerationEvent, Share, StreamSummary};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -88,12 +91,15 @@ pub enum Action {
 pub enum PageOutcome {
     Found { slot: u32, token_count: usize },
     FoundSnapshots { slot: u32, is_stored: Vec<bool> },
-    Restored(RestoreResult),
+    Restored { own: RestoreResult, previous: RestoreResult },
 }
 
 pub struct StageConfig {
     pub address: StageAddress,
     pub stage_count: usize,
+    pub layers: Range<u32>,
+    pub share: Share,
+    pub retained_rows: RetainedRows,
     /// The stage indexes of the other members of its group.
     pub peer_members: Vec<usize>,
     /// Only the first stage runs a scheduler.
@@ -106,6 +112,11 @@ pub struct StageConfig {
 pub struct StageProtocol {
     address: StageAddress,
     is_last: bool,
+    layers: Range<u32>,
+    share: Share,
+    retained_rows: RetainedRows,
+    /// By slot, from a restore until the first work after its replay.
+    pinned_rows: BTreeMap<u32, PinnedRows>,
     /// The stage indexes of the other members of its group.
     peer_members: Vec<usize>,
     /// The members whose link into this stage is not open.
@@ -142,6 +153,10 @@ impl StageProtocol {
         Self {
             address: config.address,
             is_last: config.address.stage_index + 1 == config.stage_count,
+            layers: config.layers,
+            share: config.share,
+            retained_rows: config.retained_rows,
+            pinned_rows: BTreeMap::new(),
             unlinked_members: config.peer_members.iter().copied().collect(),
             peer_members: config.peer_members,
             requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
@@ -338,8 +353,13 @@ impl StageProtocol {
             (PageOutcome::FoundSnapshots { slot, is_stored }, Some(scheduler)) => {
                 scheduler.handle_found_snapshots(slot, &is_stored, now)
             }
-            (PageOutcome::Restored(result), Some(scheduler)) => scheduler.handle_restored_pages(result, now),
-            (PageOutcome::Restored(result), None) => self.send_restore_result(result),
+            (PageOutcome::Restored { own, previous }, _) => {
+                let result = self.combine_restore_results(own, previous);
+                match self.get_scheduler_mut() {
+                    Some(scheduler) => scheduler.handle_restored_pages(result, now),
+                    None => self.send_restore_result(result),
+                }
+            }
             (PageOutcome::Found { .. } | PageOutcome::FoundSnapshots { .. }, None) => {}
         }
     }
@@ -384,6 +404,7 @@ impl StageProtocol {
     }
 
     fn submit_work(&mut self, work: Work, input: WorkInput, received_at: Instant) {
+        let input = self.select_input(&work, input);
         self.execute_command(ExecutorCommand::Submit(Submission { work, input, received_at }));
     }
 
@@ -395,6 +416,9 @@ impl StageProtocol {
     }
 
     fn handle_page_message(&mut self, message: PageMessage) {
+        if let PageMessage::Restore(request) = &message {
+            self.pin_retained_rows(request);
+        }
         if !matches!(message, PageMessage::Restored(_)) {
             self.forward_frame(|fence| Frame::Pages(fence, message.clone()));
         }
@@ -442,6 +466,7 @@ impl StageProtocol {
     fn set_fence(&mut self, fence: Option<Fence>, now: Instant) {
         (self.fence, self.may_grant) = (fence, None);
         self.resequencers.clear();
+        self.pinned_rows.clear();
         self.execute_command(ExecutorCommand::Reset(fence));
         if self.requests.is_none() {
             self.leases.detach_all_leases(now);

@@ -11,6 +11,7 @@ mod hop;
 mod machine;
 mod member_link;
 mod prediction;
+mod takeovers;
 
 use super::protocol::Action;
 use crate::{
@@ -48,6 +49,8 @@ struct Fixture {
     reference: Reference,
     pool: ComputePool,
     has_groups: bool,
+    /// Machines are also lost while streams run, with some of their stored pages.
+    has_takeovers: bool,
 }
 
 impl Fixture {
@@ -65,6 +68,7 @@ impl Fixture {
             model,
             pool,
             has_groups: false,
+            has_takeovers: false,
         }
     }
 }
@@ -75,6 +79,8 @@ struct Coverage {
     /// Times that the first stage became linked.
     link_count: u64,
     restored_token_count: u64,
+    /// The rows of replays that have started at the first layer, and at a stage's retained output.
+    replayed_row_counts: [u32; 2],
     accepted_draft_count: u32,
     rejected_draft_count: u32,
     accepted_work_count: u32,
@@ -171,6 +177,10 @@ impl<'a> World<'a> {
                 self.inject_outage();
                 self.perform_actions();
             }
+            if self.is_takeover_due() {
+                self.inject_takeover();
+                self.perform_actions();
+            }
             let was_linked = self.machines[0].protocol.get_status().is_linked;
             self.run_step();
             self.perform_actions();
@@ -186,25 +196,28 @@ impl<'a> World<'a> {
     }
 
     fn inject_outage(&mut self) {
-        let (index, stage_count) = (self.random.random_range(0..self.machines.len()), self.machines.len());
+        let index = self.random.random_range(0..self.machines.len());
         match self.random.random_range(0..4 + i32::from(!self.member_links.is_empty())) {
             4 => self.member_links.choose_mut(&mut self.random).unwrap().reset_connection(),
             0 => self.hops[index].reset_connection(),
             1 => self.hops[index].lose_next_work(),
             2 => self.clients[self.random.random_range(0..CLIENT_COUNT)].cut_off_router(&mut self.random, self.now),
-            _ => {
-                self.machines[index].stored_leases.retain(|_, _| self.volatile_index != Some(index));
-                self.machines[index].restart_process(self.fixture, &mut self.random, self.now);
-                self.hops[index].reset_connection();
-                self.hops[(index + stage_count - 1) % stage_count].reset_connection();
-                let links = self.member_links.iter_mut();
-                links
-                    .filter(|link| [link.sender_index, link.receiver_index].contains(&index))
-                    .for_each(MemberLink::reset_connection);
-                if index == 0 {
-                    self.clients.iter_mut().for_each(Client::reset_connection);
-                }
-            }
+            _ => self.restart_machine(index),
+        }
+    }
+
+    fn restart_machine(&mut self, index: usize) {
+        let stage_count = self.machines.len();
+        self.machines[index].stored_leases.retain(|_, _| self.volatile_index != Some(index));
+        self.machines[index].restart_process(self.fixture, &mut self.random, self.now);
+        self.hops[index].reset_connection();
+        self.hops[(index + stage_count - 1) % stage_count].reset_connection();
+        let links = self.member_links.iter_mut();
+        links
+            .filter(|link| [link.sender_index, link.receiver_index].contains(&index))
+            .for_each(MemberLink::reset_connection);
+        if index == 0 {
+            self.clients.iter_mut().for_each(Client::reset_connection);
         }
     }
 
@@ -280,7 +293,10 @@ impl<'a> World<'a> {
                     Some(Action::Output(Output::TokenOutcome(outcome))) => {
                         self.coverage.model_predictions.record_outcome(outcome.matches.draft_model)
                     }
-                    Some(action) => machine.enqueue_action(action),
+                    Some(action) => {
+                        self.coverage.record_replay(index, &action);
+                        machine.enqueue_action(action)
+                    }
                     None if machine.protocol.poll_timeout().is_some_and(|deadline| self.now >= deadline) => {
                         machine.protocol.handle_timeout(self.now)
                     }

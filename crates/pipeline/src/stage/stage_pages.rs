@@ -257,11 +257,10 @@ impl StagePages {
         self.spawn_restore(request.slot, self.snapshots.clone().restore_snapshot(request));
     }
 
-    /// Combines `previous`, the result of other stages, with this stage's own once that is known.
+    /// The outcome has `previous`, the result of other stages, and follows once this stage's own is known.
     pub fn finish_restore(&mut self, previous: RestoreResult) {
         if let Some(task) = self.restores.remove(&previous.slot) {
-            self.outcomes
-                .push(task.map(move |own| Some(PageOutcome::Restored(own.ok()?.combine_with(previous)))).boxed());
+            self.outcomes.push(task.map(move |own| Some(PageOutcome::Restored { own: own.ok()?, previous })).boxed());
         }
     }
 }
@@ -313,9 +312,22 @@ impl PageMemory {
         result
     }
 
-    /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
+    /// The pages that it could not read are zeroed, since a replay writes to them without a further allocation.
     async fn restore_pages(self: Arc<Self>, request: RestoreRequest) -> RestoreResult {
-        let RestoreRequest { slot, pages, segment_keys, page_timeout } = request;
+        let mut pages = request.pages.clone();
+        let (result, memory) = (self.import_pages(request).await, self.clone());
+        pages.drain(..result.page_count as usize + usize::from(result.segment_row_count > 0));
+        self.submit_access(move |model| {
+            pages
+                .iter()
+                .for_each(|(allocation, _)| _ = memory.access_current_page(model, allocation, PageAccess::Clear))
+        });
+        result
+    }
+
+    /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
+    async fn import_pages(self: &Arc<Self>, request: RestoreRequest) -> RestoreResult {
+        let RestoreRequest { slot, pages, segment_keys, page_timeout, .. } = request;
         if self.sections.is_empty() {
             return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
         }

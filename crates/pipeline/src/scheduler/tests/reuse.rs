@@ -77,10 +77,13 @@ fn each_prompt_token_counts_in_exactly_one_tier() {
         chain.run_request(0, &create_uniform_request(1, 70));
         chain.submit_request(1, create_uniform_request(1, 300));
         chain.scheduler.handle_found_pages(0, 220, Instant::now());
-        let result = RestoreResult { slot: 0, page_count: 3, segment_row_count: 0, remote_page_count };
+        let result = RestoreResult { slot: 0, page_count: 3, remote_page_count, ..RestoreResult::default() };
         chain.scheduler.handle_restored_pages(result, Instant::now());
         chain.collect_outputs();
-        assert_eq!(chain.hits[1], CacheHits { memory_tokens: 70, disk_tokens, peer_tokens, computed_tokens: 44 });
+        assert_eq!(
+            chain.hits[1],
+            CacheHits { memory_tokens: 70, disk_tokens, peer_tokens, computed_tokens: 44, replayed_tokens: 0 }
+        );
     }
 }
 
@@ -193,7 +196,10 @@ fn disk_supplies_the_end_of_a_conversation_whose_beginning_is_in_memory() {
         chain.run_request(token.into(), &create_uniform_request(token, length));
     }
     chain.run_request(4, &create_uniform_request(0, 310));
-    assert_eq!(chain.hits[4], CacheHits { memory_tokens: 192, disk_tokens: 108, peer_tokens: 0, computed_tokens: 10 });
+    assert_eq!(
+        chain.hits[4],
+        CacheHits { memory_tokens: 192, disk_tokens: 108, peer_tokens: 0, computed_tokens: 10, replayed_tokens: 0 }
+    );
     let prompt = [vec![0; 130], vec![1; 20]].concat();
     chain.submit_request(5, GenerationRequest::new(prompt.clone(), 1));
     chain.collect_outputs();

@@ -38,6 +38,9 @@ impl TestRing {
 
     fn create_stage(&self, stage_index: usize) -> StageProtocol {
         let config = StageConfig {
+            layers: 0..1,
+            share: Share::WHOLE,
+            retained_rows: RetainedRows::default(),
             address: StageAddress { chain: CHAIN, stage_index },
             stage_count: self.stored_leases.len(),
             peer_members: Vec::new(),

@@ -14,6 +14,7 @@ use crate::{
     stage::{
         leases::Leases,
         protocol::{Action, PageOutcome, StageConfig, StageProtocol},
+        retained_rows::RetainedRows,
     },
 };
 use layerpool_engine::{ComputePool, PageAccess, StageModel};
@@ -52,6 +53,9 @@ struct Context {
     /// Each with its receiver's stage index.
     member_messages: Vec<(usize, MemberMessage)>,
     disk: HashMap<PageKey, Vec<u8>>,
+    /// The keys of the pages on `disk`, in the order of their first writes.
+    page_keys: Vec<PageKey>,
+    retained_rows: RetainedRows,
     page_versions: HashMap<u32, u64>,
     snapshot_versions: HashMap<u32, u64>,
     page_bytes: usize,
@@ -80,7 +84,12 @@ impl Machine {
         random: &mut impl Rng,
         now: Instant,
     ) -> Self {
+        let retained_rows = RetainedRows::default();
+        retained_rows.set_capacity(0);
         let stage_config = StageConfig {
+            layers: chain.stages[stage_index].get_layers(),
+            share: chain.stages[stage_index].share,
+            retained_rows: retained_rows.clone(),
             address: StageAddress { chain: chain.compute_id(), stage_index },
             stage_count: chain.stages.len(),
             peer_members: chain.list_peer_members(stage_index).collect(),
@@ -112,6 +121,8 @@ impl Machine {
             frames: Vec::new(),
             member_messages: Vec::new(),
             disk: HashMap::new(),
+            page_keys: Vec::new(),
+            retained_rows,
             page_versions: HashMap::new(),
             snapshot_versions: HashMap::new(),
             page_bytes,
@@ -127,11 +138,19 @@ impl Machine {
         // All machines share one pool, where the old process's background passes would block the others'.
         self.executor.get_model_mut().discard_background_layers(&mut fixture.pool);
         let disk = std::mem::take(&mut self.context.lock().disk);
+        let page_keys = std::mem::take(&mut self.context.lock().page_keys);
         let stage = (self.stage_index, std::mem::take(&mut self.stored_leases));
         *self = Self::start_process(fixture, (&self.chain, self.config), stage, random, now);
         if random.random_bool(0.8) {
-            self.context.lock().disk = disk;
+            let mut context = self.context.lock();
+            (context.disk, context.page_keys) = (disk, page_keys);
         }
+    }
+
+    /// Leaves the disk of a machine that has taken over, and has not copied the last `page_count` pages.
+    pub fn delete_latest_pages(&mut self, page_count: usize) {
+        let Context { disk, page_keys, .. } = &mut *self.context.lock();
+        page_keys.drain(page_keys.len().saturating_sub(page_count)..).for_each(|key| _ = disk.remove(&key));
     }
 
     pub fn enqueue_action(&mut self, action: Action) {
@@ -191,7 +210,7 @@ impl Machine {
                 return Some(PageOutcome::Found { slot, token_count: context.count_stored_tokens(parent, &tokens) });
             }
             Output::Pages(PageMessage::Restored(previous)) => {
-                return Some(PageOutcome::Restored(self.restores.remove(&previous.slot)?.combine_with(previous)));
+                return Some(PageOutcome::Restored { own: self.restores.remove(&previous.slot)?, previous });
             }
             Output::Pages(PageMessage::Restore(request)) => {
                 self.restores.insert(request.slot, context.restore_pages(model, &request));
@@ -225,7 +244,7 @@ impl Context {
             if self.page_versions.get(&allocation.page) == Some(&allocation.version) {
                 let mut bytes = vec![0; self.page_bytes];
                 model.access_page(allocation.page, PageAccess::Export(&mut bytes)).unwrap();
-                self.disk.insert(*key, bytes);
+                self.page_keys.extend(self.disk.insert(*key, bytes).is_none().then_some(*key));
             }
         }
     }
@@ -284,6 +303,10 @@ impl ExecutorContext for Mutex<Context> {
 
     fn store_work(&self, model: &mut StageModel, _: Fence, work: &Work) {
         work.store_request.iter().for_each(|request| self.lock().store_pages(model, request));
+    }
+
+    fn retain_rows(&self, work: &Work, activations: &[f32]) {
+        self.lock().retained_rows.insert_rows(work.next_layer, &work.row_keys, activations);
     }
 
     fn report_violation(&self, _: Fence, reason: String) {
