@@ -62,6 +62,7 @@ pub struct Submission {
 }
 
 /// What a stage's protocol asks of its executor, in order.
+#[allow(clippy::large_enum_variant, reason = "nearly all commands are works, which a box would make allocate")]
 pub enum ExecutorCommand {
     /// Forgets every session, and adopts the fence.
     Reset(Option<Fence>),

@@ -397,3 +397,26 @@ async fn stage_reads_a_segment_from_its_own_disk_and_a_backup_until_the_source_d
     source.get_store().delete_segments(&[key], 1..4);
     wait_for_backup(false).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_without_copies_computes_the_prompt_again_only_in_the_stages_that_need_it() {
+    for (lost_index, prompt_length) in [(0, 500), (1, 500), (2, 70)] {
+        let mut random = ChaCha8Rng::seed_from_u64(lost_index as u64);
+        let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;
+        let mut placement = [(0, 0), (1, 3), (2, 5)];
+        let chain = cluster.build_chain(1, &placement);
+        placement[lost_index].0 = 3;
+        let (standby, stages) = (cluster.build_chain(1, &placement), cluster.start_chain(&chain));
+        let request = make_request(&mut random, &[], prompt_length, 900);
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 1).await;
+        cluster.activate_standby(&standby, &chain);
+        drop(stages);
+        let (outcome, _stages) =
+            tokio::join!(outcome.read_until(&mut events, usize::MAX), cluster.load_standby(&standby));
+        cluster.check_moved_stream(&request, &outcome, 1, &[&chain, &standby]);
+        // A lost last stage needs the retained rows to skip any layer.
+        let hits = cluster.page_services[placement[0].0].get_status().hits;
+        assert!(hits.replayed_tokens >= prompt_length as u64 / 64 * 64, "stage {lost_index}: {hits:?}");
+    }
+}
