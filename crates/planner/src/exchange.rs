@@ -7,7 +7,7 @@ use layerpool_types::{EXCHANGE_OVERHEAD_SECONDS, ModelProfile, NodeId, PACKED_SU
 /// groups that could gain, and so has their hops measured. The pings behind an access link's round trip are often slow.
 const MAX_PRIOR_ROUND_TRIP_MICROSECONDS: u32 = 300;
 /// The standard deviation of a block's time on one member, as a fraction of it.
-const BLOCK_DEVIATION: f64 = 0.1;
+const BLOCK_DEVIATION: f64 = 0.15;
 /// Observed exchanges replace the prediction from this multiple of it. They also include the wait for a larger share.
 const MIN_OBSERVED_RATIO: f64 = 2.0;
 
