@@ -241,8 +241,8 @@ impl<'a> Context<'a> {
     /// Output tokens per second of all sessions of a chain whose slots are all in use.
     pub fn predict_throughput(&self, slot_count: u32, stages: &[Stage]) -> f64 {
         let has_draft_model = self.pool.draft.is_some() && (!self.checks_drafter_room || self.has_drafter_room(stages));
-        let cost_model =
-            CostModel::new(&self.workload.profile, self.traffic.adapt_to_chain(stages, has_draft_model), slot_count);
+        let traffic = self.traffic.adapt_to_chain(stages, has_draft_model);
+        let cost_model = CostModel::new(&self.workload.profile, traffic, slot_count).adapt_to_chain(stages);
         f64::from(slot_count) * cost_model.predict_tokens_per_second(self.pool, &self.links, stages)
     }
 

@@ -22,6 +22,9 @@ use std::{
 
 /// Chunks are sized and pipelined as in a chain of this length, since no server's cost may depend on the other stages.
 const TYPICAL_STAGE_COUNT: usize = 6;
+/// A fully loaded stage batches this multiple of its even part of the sessions, and at least `MIN_BATCH_ROW_COUNT`.
+const BATCH_SESSION_FACTOR: f64 = 1.3;
+const MIN_BATCH_ROW_COUNT: u32 = 3;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
 const PACKET_BYTES: f64 = 1400.0;
@@ -57,7 +60,7 @@ const MIN_IDLE_FRACTION: f64 = 1e-6;
 /// Zero if a node of `stages` has no measured speed or a hop is unreachable.
 pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
     let traffic = Traffic::from_pool(workload, pool).adapt_to_chain(stages, pool.draft.is_some());
-    let cost_model = CostModel::new(&workload.profile, traffic, session_count);
+    let cost_model = CostModel::new(&workload.profile, traffic, session_count).adapt_to_chain(stages);
     cost_model.predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
 }
 
@@ -267,6 +270,13 @@ impl Cycle {
     }
 }
 
+/// The largest usual batch of a stage with `layer_fraction` of the layers. `journal/large-fleets.md` has the fit.
+fn build_decode_batch(profile: &ModelProfile, session_count: u32, layer_fraction: f64) -> Batch {
+    let row_count = (BATCH_SESSION_FACTOR * layer_fraction * f64::from(session_count)).round() as u32;
+    let max_row_count = (session_count / 2).min(profile.get_max_decode_rows(session_count));
+    Batch::new(profile, row_count.max(MIN_BATCH_ROW_COUNT).min(max_row_count).max(2))
+}
+
 pub(crate) struct CostModel<'a> {
     profile: &'a ModelProfile,
     traffic: Traffic,
@@ -296,10 +306,17 @@ impl<'a> CostModel<'a> {
             traffic,
             session_count,
             single: build_batch(1),
-            decode: build_batch((session_count / 2).min(profile.get_max_decode_rows(session_count)).max(2)),
+            decode: build_decode_batch(profile, session_count, (TYPICAL_STAGE_COUNT as f64).recip()),
             prefill: build_batch((traffic.mean_prompt_tokens / chunk_count).ceil() as u32),
             parallel_fraction: 1.0 - 1.0 / chunk_count,
         }
+    }
+
+    /// A longer chain spreads its sessions over more stages, which then have smaller batches.
+    pub fn adapt_to_chain(self, stages: &[Stage]) -> Self {
+        let get_fraction = |members: &[Stage]| f64::from(members[0].layer_count) / self.profile.layers.len() as f64;
+        let mean_fraction = list_groups(stages).map(|members| get_fraction(members).powi(2)).sum();
+        Self { decode: build_decode_batch(self.profile, self.session_count, mean_fraction), ..self }
     }
 
     /// The load of one layer. That of the last layer includes the output head, which prompts do not pass.

@@ -8,7 +8,10 @@ use crate::{
     search::{SearchOptions, search_chain, search_chain_with_groups, shortlist_hosts, shortlist_small_hosts},
 };
 use layerpool_types::NodeId;
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    slice::from_ref,
+};
 
 /// Smaller replicas would fragment the prefix cache, and a follow-up turn would often find its chain full.
 pub(crate) const MIN_REPLICA_SLOT_COUNT: u32 = 4;
@@ -20,12 +23,15 @@ const MIN_REPLICA_GAIN: f64 = 1.05;
 /// slots in use, and in the weighted geometric mean of that and a lone session.
 const MIN_LOADED_GROUP_GAIN: f64 = 1.08;
 const MIN_GROUP_GAIN: f64 = 1.25;
-/// Spares that are offered to each chain of a plan with several.
-const OFFERED_SPARE_COUNT: usize = 6;
+/// The spares that are offered to one of several chains: at most, and if it may only exchange nodes for them.
+const MAX_OFFERED_SPARE_COUNT: usize = 16;
+const SUBSTITUTE_COUNT: usize = 6;
 /// A shorter transfer does not affect the choice of nodes.
 const MIN_CONSIDERED_TRANSFER_SECONDS: f64 = 120.0;
 /// The local search of a whole plan.
 pub(crate) const STEP_BUDGET: usize = 60_000_000;
+/// That of the chain which stands for all chains of one count.
+const SAMPLE_STEP_BUDGET: usize = STEP_BUDGET / 32;
 
 /// Places `session_count` slots on `hosts`, in one chain or several.
 pub(crate) fn search_plan<'a>(
@@ -39,43 +45,69 @@ pub(crate) fn search_plan<'a>(
 }
 
 fn search_chains<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
-    let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
-    let single = search_most_tokens(context, hosts, session_count);
-    let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));
-    for chain_count in list_chain_counts(session_count).skip(1) {
-        let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
-        let (has_spares, throughput) =
-            (list_nodes(&layouts).count() <= max_used_count, context.sum_throughput(&layouts));
-        if best.as_ref().is_none_or(|(best_value, _)| (has_spares, throughput / MIN_REPLICA_GAIN) > *best_value) {
-            best = Some(((has_spares, throughput), layouts));
-        }
-    }
-    let (_, mut layouts) = best?;
-    if layouts.len() > 1 {
-        let indexes: Vec<usize> = (0..layouts.len()).collect();
-        refine_replicas(context, hosts, &mut layouts, &indexes);
-    }
-    Some(layouts)
+    let single = search_most_tokens(context, hosts, session_count, |hosts| {
+        Some(vec![search_single_chain(context, hosts.to_vec(), session_count, STEP_BUDGET)?])
+    });
+    let replicas =
+        search_most_tokens(context, hosts, session_count, |hosts| search_replicas(context, hosts, session_count));
+    let is_better = |(tokens, layouts): &(f64, Vec<ChainLayout>)| {
+        let is_faster = |(single_tokens, _): &(f64, _)| *tokens > MIN_REPLICA_GAIN * single_tokens;
+        single.as_ref().is_none_or(|single| count_free_spares(hosts, layouts).is_some() && is_faster(single))
+    };
+    replicas.filter(is_better).or(single).map(|(_, layouts)| layouts)
 }
 
-/// The single chain with the most expected tokens: the fastest one, or the fastest without the slowest links.
-fn search_most_tokens<'a>(context: &Context<'a>, hosts: &[Host<'a>], slot_count: u32) -> Option<Vec<ChainLayout>> {
+/// The result of `search` with the most expected tokens: on all `hosts`, without the slowest links, or without the hosts
+/// that are expected to leave.
+fn search_most_tokens<'a>(
+    context: &Context<'a>,
+    hosts: &[Host<'a>],
+    slot_count: u32,
+    search: impl Fn(&[Host<'a>]) -> Option<Vec<ChainLayout>>,
+) -> Option<(f64, Vec<ChainLayout>)> {
     let get_rate = |id: NodeId| context.pool.nodes[&id].get_downlink().bits_per_second;
     let search_hosts = |is_included: &dyn Fn(NodeId) -> bool| {
-        let hosts = hosts.iter().filter(|host| is_included(host.id)).cloned().collect();
-        Some(vec![search_single_chain(context, hosts, slot_count, STEP_BUDGET)?])
+        search(&Vec::from_iter(hosts.iter().filter(|host| is_included(host.id)).cloned()))
     };
     let search_faster_links = |layouts: &Vec<ChainLayout>| {
         let is_slow = context.estimate_transfer_seconds(layouts) > MIN_CONSIDERED_TRANSFER_SECONDS;
         let slowest_rate = list_nodes(layouts).map(get_rate).min().filter(|_| is_slow)?;
         search_hosts(&|id| get_rate(id) / 2 > slowest_rate)
     };
-    let mut candidates = Vec::from_iter(std::iter::successors(search_hosts(&|_| true), search_faster_links));
+    let mut candidates = Vec::from_iter(std::iter::successors(search(hosts), search_faster_links));
     if list_nodes(candidates.last()?).any(|id| context.is_expected_to_leave(id)) {
         candidates.extend(search_hosts(&|id| !context.is_expected_to_leave(id)));
     }
     let attach_tokens = |layouts: Vec<_>| (context.estimate_tokens(&layouts, slot_count, context.horizon), layouts);
-    candidates.into_iter().map(attach_tokens).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, layouts)| layouts)
+    candidates.into_iter().map(attach_tokens).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+/// The hosts that `layouts` may still take. `None` if they leave too few spares.
+fn count_free_spares(hosts: &[Host], layouts: &[ChainLayout]) -> Option<usize> {
+    (hosts.len() - hosts.len() * SPARE_PERCENT / 100).checked_sub(list_nodes(layouts).count())
+}
+
+/// The fastest plan with several chains. Each chain count is judged by its shortest chains, and by what the middle one
+/// of those gains from its part of the spares and from groups.
+fn search_replicas<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
+    let mut best: Option<((bool, f64), Vec<ChainLayout>)> = None;
+    for chain_count in list_chain_counts(session_count).skip(1) {
+        let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
+        let (free_count, sample) = (count_free_spares(hosts, &layouts), &layouts[layouts.len() / 2]);
+        let offered_count = (free_count.unwrap_or(0) / layouts.len()).min(MAX_OFFERED_SPARE_COUNT);
+        let spares = rank_spares(context, hosts, &layouts).into_iter().step_by(layouts.len()).take(offered_count);
+        let nodes = Vec::from_iter(list_nodes(from_ref(sample)).chain(spares));
+        let gain = refine_chain(context, sample, &nodes, SAMPLE_STEP_BUDGET)
+            .map_or(1.0, |refined| context.sum_throughput(&[refined]) / context.sum_throughput(from_ref(sample)));
+        let value = (free_count.is_some(), gain * context.sum_throughput(&layouts));
+        if best.as_ref().is_none_or(|(best_value, _)| (value.0, value.1 / MIN_REPLICA_GAIN) > *best_value) {
+            best = Some((value, layouts));
+        }
+    }
+    let (_, mut layouts) = best?;
+    let indexes = Vec::from_iter(0..layouts.len());
+    refine_replicas(context, hosts, &mut layouts, &indexes);
+    Some(layouts)
 }
 
 pub(crate) fn search_single_chain<'a>(
@@ -124,36 +156,48 @@ fn search_faster_groups<'a>(
     (full_gain >= MIN_LOADED_GROUP_GAIN && mean_gain >= MIN_GROUP_GAIN).then_some(grouped)
 }
 
-/// Searches each of the chains at `indexes` again, on its own nodes and a few of the `hosts` that no chain uses.
+/// Searches each of the chains at `indexes` again, on its own nodes and its part of the `hosts` that no chain uses.
 pub(crate) fn refine_replicas<'a>(
     context: &Context<'a>,
     hosts: &[Host<'a>],
     layouts: &mut [ChainLayout],
     indexes: &[usize],
 ) {
-    let min_spare_count = hosts.len() * SPARE_PERCENT / 100;
-    let Some(first_layout) = layouts.first() else { return };
-    let used: BTreeSet<NodeId> = list_nodes(layouts).collect();
-    let ranked = Capacity::new(context, first_layout.slot_count).rank_hosts(hosts.to_vec());
-    let mut spares: VecDeque<NodeId> = ranked.iter().map(|host| host.id).filter(|id| !used.contains(id)).collect();
-    let mut spare_count = hosts.len().saturating_sub(used.len());
-    for &index in indexes {
+    let mut spares = rank_spares(context, hosts, layouts);
+    let mut free_count = count_free_spares(hosts, layouts).unwrap_or(0);
+    for (position, &index) in indexes.iter().enumerate() {
         let layout = &mut layouts[index];
-        let offered = spares.drain(..OFFERED_SPARE_COUNT.min(spares.len()));
-        let mut nodes: Vec<NodeId> = layout.stages.iter().map(|stage| stage.node).chain(offered).collect();
-        let chain_hosts = nodes.iter().filter_map(|&id| context.build_host(id)).collect();
-        let throughput = context.predict_throughput(layout.slot_count, &layout.stages);
-        if let Some(refined) = search_single_chain(context, chain_hosts, layout.slot_count, STEP_BUDGET / indexes.len())
-            && context.predict_throughput(refined.slot_count, &refined.stages) > throughput
-        {
-            let remaining_count = (spare_count + layout.stages.len()).saturating_sub(refined.stages.len());
-            if remaining_count >= min_spare_count.min(spare_count) || throughput == 0.0 {
-                (*layout, spare_count) = (refined, remaining_count);
+        let is_usable = context.predict_throughput(layout.slot_count, &layout.stages) > 0.0;
+        let offered_count = match free_count.div_ceil(indexes.len() - position) {
+            count if count > 0 && is_usable => count.min(MAX_OFFERED_SPARE_COUNT),
+            _ => SUBSTITUTE_COUNT,
+        };
+        let offered = spares.drain(..offered_count.min(spares.len()));
+        let mut nodes = Vec::from_iter(list_nodes(from_ref(layout)).chain(offered));
+        if let Some(refined) = refine_chain(context, layout, &nodes, STEP_BUDGET / indexes.len()) {
+            let remaining_count = (free_count + layout.stages.len()).checked_sub(refined.stages.len());
+            if remaining_count.is_some() || !is_usable {
+                (*layout, free_count) = (refined, remaining_count.unwrap_or(0));
             }
         }
         nodes.retain(|&id| layout.stages.iter().all(|stage| stage.node != id));
         spares.extend(nodes);
     }
+}
+
+/// The `hosts` that `layouts` do not use, best first.
+fn rank_spares<'a>(context: &Context<'a>, hosts: &[Host<'a>], layouts: &[ChainLayout]) -> VecDeque<NodeId> {
+    let used = BTreeSet::from_iter(list_nodes(layouts));
+    let spares = hosts.iter().filter(|host| !used.contains(&host.id)).cloned().collect();
+    let capacity = Capacity::new(context, layouts.first().map_or(1, |layout| layout.slot_count));
+    capacity.rank_hosts(spares).iter().map(|host| host.id).collect()
+}
+
+/// A chain on `nodes` that is faster than `layout`.
+fn refine_chain(context: &Context, layout: &ChainLayout, nodes: &[NodeId], step_budget: usize) -> Option<ChainLayout> {
+    let hosts = nodes.iter().filter_map(|&id| context.build_host(id)).collect();
+    let refined = search_single_chain(context, hosts, layout.slot_count, step_budget)?;
+    (context.sum_throughput(from_ref(&refined)) > context.sum_throughput(from_ref(layout))).then_some(refined)
 }
 
 /// The chain counts worth trying, ascending from one.
@@ -204,7 +248,7 @@ pub(crate) fn pack_replicas<'a>(
             {
                 break layout;
             }
-            if run.len() > context.layer_count + OFFERED_SPARE_COUNT {
+            if run.len() > context.layer_count + SUBSTITUTE_COUNT {
                 return None;
             }
         };

@@ -37,6 +37,9 @@ pub struct LayoutOptions {
     /// The chain, in place of the planner's choice. Machines joined by + form a group with equal shares
     #[arg(long, value_name = "NAME[+NAME...]=LAYERS,...", value_delimiter = ',', value_parser = parse_group)]
     stages: Option<Vec<ForcedGroup>>,
+    /// The chain to simulate, if the plan has several. It gets as many sessions as it has slots
+    #[arg(long = "chain", value_name = "INDEX", default_value_t = 0)]
+    chain_index: usize,
     /// The requests in flight
     #[arg(long = "sessions", value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
     session_count: u32,
@@ -161,8 +164,12 @@ impl LayoutOptions {
         pool.set_source(build_node_id(0), &workload);
         let estimate_hop = |(from, to)| Some(fleet.estimate_path(get_node_index(from), get_node_index(to)));
         let mut layouts = plan_formation(&workload, &mut pool, estimate_hop)?.added;
-        ensure!(layouts.len() == 1, "the plan has {} chains; select one with --stages", layouts.len());
-        let layout = layouts.remove(0);
+        let chain_count = layouts.len();
+        ensure!(self.chain_index < chain_count, "--chain is {}, but the plan has {chain_count}", self.chain_index);
+        let layout = layouts.swap_remove(self.chain_index);
+        if chain_count > 1 {
+            println!("chain {} of {chain_count}, with {} slots", self.chain_index, layout.slot_count);
+        }
         let indexes: Vec<usize> = layout.stages.iter().map(|stage| get_node_index(stage.node)).collect();
         ensure!(BTreeSet::from_iter(&indexes).len() == indexes.len(), "a machine has two stages");
         let create_host = |(&index, &next_index): (&usize, &usize)| StageHost {

@@ -2,6 +2,7 @@
 
 mod drafters;
 mod groups;
+mod large_fleets;
 mod paging;
 mod placement;
 mod prediction_layer;
