@@ -9,7 +9,7 @@ const MAX_PRIOR_ROUND_TRIP_MICROSECONDS: u32 = 300;
 /// The standard deviation of a block's time on one member, as a fraction of it.
 const BLOCK_DEVIATION: f64 = 0.15;
 /// Observed exchanges replace the prediction from this multiple of it. They also include the wait for a larger share.
-const MIN_OBSERVED_RATIO: f64 = 2.0;
+const MIN_OBSERVED_RATIO: f64 = 1.25;
 
 /// The part of its time that a group is charged with `GroupPolicy::Always`.
 const FREE_TIME_FRACTION: f64 = 0.1;

@@ -30,10 +30,12 @@ const MAX_WATCHED_CHAIN_COUNT: usize = 8;
 const CONTRADICTED_HOP_AGE_MS: u64 = 120_000;
 /// After this time a hop that measured slow gets another chance.
 const HOP_LIFETIME_MS: u64 = 600_000;
-const MIN_GAIN: f64 = 1.2;
+pub(crate) const MIN_GAIN: f64 = 1.2;
 /// A node that the current plan's search could not consider is no measurement noise, so a smaller gain suffices.
-const MIN_NEW_NODE_GAIN: f64 = 1.08;
-/// These two margins are for throughput. Of either, this much must remain in expected tokens.
+pub(crate) const MIN_NEW_NODE_GAIN: f64 = 1.08;
+/// Groups must not leave a chain slower than single machines would. Forming them again needs `MIN_GAIN`.
+const MIN_UNGROUPING_GAIN: f64 = 1.04;
+/// These margins are for throughput. Of each, this much must remain in expected tokens.
 const MIN_TOKEN_GAIN: f64 = 1.02;
 /// The first plan leaves out a node that takes this long to fill, whatever its speed, so it counts as new afterwards.
 const MIN_DEFERRED_FILL_SECONDS: f64 = 1200.0;
@@ -219,7 +221,11 @@ impl ImprovementSearch {
             return;
         }
         let has_new_node = list_nodes(&added).any(|id| !self.known_nodes.contains(&id) && !used.contains(&id));
-        let mut min_gain = if has_new_node { MIN_NEW_NODE_GAIN } else { MIN_GAIN };
+        let mut min_gain = match has_new_node {
+            _ if has_groups(&current) && !has_groups(&added) => MIN_UNGROUPING_GAIN,
+            true => MIN_NEW_NODE_GAIN,
+            false => MIN_GAIN,
+        };
         let estimate_tokens = |layouts| context.estimate_tokens(layouts, slot_count, context.horizon);
         // The gain in throughput at which both plans would deliver equally many tokens. An unusable plan has none.
         let break_even_gain =
@@ -293,6 +299,10 @@ impl Candidate {
         );
         Proposal { kind: ChangeKind::Improvement, replaced: self.replaced.clone(), added: self.added.clone(), reason }
     }
+}
+
+fn has_groups(layouts: &[ChainLayout]) -> bool {
+    layouts.iter().flat_map(|layout| &layout.stages).any(|stage| !stage.share.is_whole())
 }
 
 fn is_plan_pending(inputs: Inputs) -> bool {

@@ -7,7 +7,7 @@ use layerpool_types::TrafficTotals;
 use std::{
     collections::VecDeque,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
@@ -45,7 +45,11 @@ impl TrafficWindow {
 }
 
 pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
-    let (mut window, mut exchanges) = (TrafficWindow::new(Instant::now()), ExchangeHistory::default());
+    let mut window = TrafficWindow::new(Instant::now());
+    let mut exchanges = ExchangeHistory::load_history(context.data_directory.get_path()).await;
+    context
+        .membership
+        .update_facts(|facts| facts.exchange_microseconds = exchanges.get_microseconds(SystemTime::now()));
     let get_models = |view: &ControlView| {
         let selection = view.model.as_ref()?.get_current();
         Some((selection.workload.model, selection.draft.as_ref().map(|draft| draft.model.hash)))
@@ -64,7 +68,8 @@ pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
             Err(_) => {}
         }
         let traffic = window.record_totals(Instant::now(), host.get_counters().traffic);
-        let exchange_microseconds = exchanges.record_counters(Instant::now(), &host.get_counters());
+        exchanges.record_counters(SystemTime::now(), &host.get_counters());
+        let exchange_microseconds = exchanges.get_microseconds(SystemTime::now());
         context
             .membership
             .update_facts(|facts| (facts.traffic, facts.exchange_microseconds) = (traffic, exchange_microseconds));

@@ -42,6 +42,8 @@ fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> Dra
 fn chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room() {
     for (layer_count, has_room) in [(5, false), (7, true)] {
         let (mut simulation, draft) = build_pool(&["equal 3 1 50 CABLE"], layer_count, 2);
+        // Groups would replace the chain for their own gain.
+        simulation.pool.group_policy = GroupPolicy::Never;
         simulation.run_until_active();
         let stages = Vec::from_iter([0, 1, 2].map(|index| build_stage(&simulation, index, 4 * index as u32, 4)));
         let chain = ChainLayout { slot_count: 2, stages }.into_chain(1, &simulation.workload);

@@ -26,7 +26,6 @@ const LAN: &str = "to = 'core', rate = '10 Gbit/s'";
 
 fn form_plan(fleet: Fleet, model: &str) -> Simulation {
     let mut simulation = Simulation::new(fleet, build_workload(model, 6, 32_768));
-    simulation.pool.group_policy = GroupPolicy::WhereFaster;
     simulation.run_until_active();
     simulation
 }
@@ -94,6 +93,23 @@ fn groups_are_given_up_once_for_slow_exchanges_and_not_for_noise() {
     assert_eq!(simulation.count_changes(ChangeKind::Improvement), 1);
     simulation.run_seconds(3600);
     assert_eq!((list_member_counts(&simulation), simulation.history.len()), (vec![1; 8], 2));
+}
+
+#[test]
+fn no_time_of_exchanges_leaves_the_chats_much_slower_than_on_single_machines() {
+    let fleet = build_fleet(&[(8, 12.0, LAN)]);
+    let mut plain = Simulation::new(fleet.clone(), build_workload("studio,layers=8", 6, 32_768));
+    plain.pool.group_policy = GroupPolicy::Never;
+    plain.run_until_active();
+    for microseconds in [1000, 2000, 4000, 6000, 8000, 10_000, 12_000, 16_000] {
+        let mut simulation = form_plan(fleet.clone(), "studio,layers=8");
+        simulation.pool.nodes.values_mut().for_each(|node| node.exchange_microseconds = Some(microseconds));
+        simulation.run_seconds(1800);
+        let (ratio, member_counts) =
+            (simulation.predict_speed() / plain.predict_speed(), list_member_counts(&simulation));
+        println!("{microseconds} microseconds: {ratio:.2} times the chain's speed with {member_counts:?}");
+        assert!(ratio > 0.95 && simulation.history.len() <= 2);
+    }
 }
 
 #[test]

@@ -42,6 +42,8 @@ fn a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures() {
     let has_laptop = |read_gb_per_second: f64, has_shards: bool, failure_count: u64| {
         let laptop = format!("laptop 1 1.5 {read_gb_per_second} WIFI");
         let mut simulation = build_simulation(&["wired 2 4 2 CABLE", &laptop]);
+        // The thresholds below are for a laptop that competes with one wired machine.
+        simulation.pool.group_policy = GroupPolicy::Never;
         simulation.workload.session_count = 1;
         let id = simulation.find_node("laptop-0");
         if has_shards {

@@ -207,12 +207,18 @@ fn machines_that_start_over_five_minutes_end_near_the_best_plan() {
 
 #[test]
 fn the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_good_wifi() {
-    for (megabit_count, has_backups, expected_counts) in [(20, true, (0, 1)), (150, true, (4, 2)), (150, false, (4, 2))]
-    {
+    // Groups of the wired machines are about as fast as a chain with the laptops.
+    for (megabit_count, has_backups, policy, expected_counts) in [
+        (20, true, GroupPolicy::Never, (0, 1)),
+        (150, true, GroupPolicy::Never, (4, 2)),
+        (150, false, GroupPolicy::Never, (4, 2)),
+        (20, true, GroupPolicy::WhereFaster, (0, 1)),
+    ] {
         let mut fleet = Fleet::load_studio();
         let laptops = fleet.machines.iter_mut().filter(|machine| machine.name.starts_with("large-laptop"));
         laptops.for_each(|machine| machine.links[0].min_bits_per_second = Some(megabit_count * 1_000_000));
         let mut simulation = Simulation::new(fleet, build_workload("studio", 6, 32_768));
+        simulation.pool.group_policy = policy;
         simulation.run_until_active();
         assert!(simulation.list_used_names().iter().all(|name| !name.contains("laptop")));
         if has_backups {
@@ -280,6 +286,8 @@ fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() 
 #[test]
 fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_link_of_the_spare() {
     let mut simulation = build_simulation(&["member 2 3 50 CABLE", "spare 1 3 50 CABLE"]);
+    // A group of the slow machine and the spare would be proposed before the measurement.
+    simulation.pool.group_policy = GroupPolicy::Never;
     simulation.set_presence("spare", false);
     simulation.run_until_active();
     simulation.set_presence("spare", true);

@@ -18,7 +18,7 @@ fn check_standbys(simulation: &Simulation) {
     for CurrentChain { chain, standbys, .. } in &simulation.chains {
         assert!(chain.stages.iter().all(|stage| standbys.iter().any(|standby| !has_node(standby, stage.node))));
         for standby in standbys {
-            assert!(standby.stages.iter().flat_map(Stage::get_layers).eq(0..chain.get_layer_count()));
+            assert_eq!(check_chain(&simulation.workload.profile, standby, MemoryCheck::Sufficient), Ok(()));
             for &Stage { node, .. } in &standby.stages {
                 assert!(!is_over_budget(&standby.stages, node, simulation.pool.nodes[&node].budget_bytes));
             }
