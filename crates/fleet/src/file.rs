@@ -10,7 +10,7 @@ use std::str::FromStr;
 /// Of machines, and of segments.
 const MAX_ENTRY_COUNT: usize = 100_000;
 const MAX_LINKS_PER_MACHINE: usize = 4;
-const MAX_NAME_BYTES: usize = 56;
+pub const MAX_NAME_BYTES: usize = 56;
 const DEFAULT_READ_GB_PER_SECOND_PER_CORE: f64 = 10.0;
 const DEFAULT_MATRIX_GOP_PER_SECOND_PER_CORE: f64 = 150.0;
 /// Attention runs in floating point, and matrix products in 8-bit integers.
@@ -269,9 +269,13 @@ fn resolve_speed(entry: &SpeedEntry, core_count: f64) -> Result<ComputeSpeed, St
 }
 
 /// Names become directory names and command arguments, hence the restricted characters.
+pub fn is_name_character(character: char) -> bool {
+    character.is_alphanumeric() || matches!(character, '-' | '_')
+}
+
 fn expand_names(name: &str, count: Option<usize>, existing_count: usize) -> Result<Vec<String>, String> {
     check_range("the length of name", name.len(), 1..=MAX_NAME_BYTES)?;
-    if name.starts_with('-') || !name.chars().all(|c| c.is_alphanumeric() || c == '-' || c == '_') {
+    if name.starts_with('-') || !name.chars().all(is_name_character) {
         return Err("name may contain only letters, digits, '_' and, after the first character, '-'".to_owned());
     }
     check_range("count", count.unwrap_or(1), 1..=MAX_ENTRY_COUNT - existing_count)?;

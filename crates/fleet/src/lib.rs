@@ -8,7 +8,8 @@ mod path;
 
 use layerpool_types::ComputeSpeed;
 
-pub use file::FleetError;
+pub use file::{FleetError, MAX_NAME_BYTES, is_name_character};
+pub use path::BASE_ROUND_TRIP_MICROSECONDS;
 
 /// The 14 machines of the design studio, with budgets for a 420 GB model.
 pub const STUDIO_TOML: &str = include_str!("../../../fleets/studio.toml");

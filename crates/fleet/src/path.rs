@@ -4,7 +4,7 @@ use crate::{Fleet, Link};
 use layerpool_types::LinkEstimate;
 
 /// The round trip through two network stacks and an idle switch.
-const BASE_ROUND_TRIP_MICROSECONDS: u32 = 150;
+pub const BASE_ROUND_TRIP_MICROSECONDS: u32 = 150;
 
 const IDEAL_PATH: LinkEstimate = LinkEstimate {
     bits_per_second: u64::MAX,

@@ -2,11 +2,11 @@
 //! clock.
 //!
 //! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas`,
-//! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset, the `groups` and the layer ranges;
-//! `cost`
-//! predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
+//! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset, the `groups` and
+//! the layer ranges; `cost` predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
 
 mod added_models;
+mod advice;
 mod backup;
 mod capacity;
 mod context;
@@ -49,6 +49,7 @@ mod traffic;
 mod validation;
 
 pub use added_models::{AddedInputs, FreeCapacity, decide_added_change, place_added_model};
+pub use advice::{Action, Advice, find_best_change};
 pub use backup::{Backups, assign_backups};
 pub use context::{list_hops, list_ring_hops};
 pub use cost::predict_tokens_per_second;

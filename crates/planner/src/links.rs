@@ -34,7 +34,7 @@ impl PoolNode {
         self.downlink.unwrap_or(PRIOR)
     }
 
-    pub(crate) fn is_wired(&self) -> bool {
+    pub fn is_wired(&self) -> bool {
         self.get_uplink().is_wired() && self.get_downlink().is_wired()
     }
 

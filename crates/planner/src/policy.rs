@@ -379,18 +379,24 @@ fn propose_reload(
         .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
 }
 
-fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
-    let (workload, hosts) = (inputs.workload, context.list_hosts(|_| true));
+/// The best chains for `slot_count` slots on any nodes: in memory, or else with experts on disk.
+pub(crate) fn search_formation(context: &Context, slot_count: u32) -> Option<Vec<ChainLayout>> {
+    let hosts = context.list_hosts(|_| true);
     let search_paged =
-        || search_paged_chain(context, &hosts, workload.session_count, (context.horizon, context.movement_surcharge));
-    let added = search_plan(context, &hosts, workload.session_count).or_else(|| Some(vec![search_paged()?]))?;
+        || search_paged_chain(context, &hosts, slot_count, (context.horizon, context.movement_surcharge));
+    search_plan(context, &hosts, slot_count).or_else(|| Some(vec![search_paged()?]))
+}
+
+fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
+    let workload = inputs.workload;
+    let added = search_formation(context, workload.session_count)?;
     let reason = format!(
         "placed {} for {} sessions of {} tokens on {} of {} nodes, predicted {:.1} tokens/s per session",
         workload.profile.name,
         workload.session_count,
         workload.context_tokens,
         list_nodes(&added).count(),
-        hosts.len(),
+        context.list_hosts(|_| true).len(),
         context.sum_throughput(&added) / f64::from(workload.session_count),
     );
     Some(Proposal { kind: ChangeKind::Formation, replaced: (0..inputs.chains.len()).collect(), added, reason })

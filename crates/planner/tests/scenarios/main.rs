@@ -1,5 +1,6 @@
 //! The planner on fleet files and the profiles of the synthetic models.
 
+mod advice;
 mod drafters;
 mod groups;
 mod large_fleets;

@@ -1,5 +1,6 @@
 //! `layerpool plan`: a dry run on a fleet file or the live cluster's machines. It reads only the model's header.
 
+mod fleet_file;
 mod report;
 
 use super::{
@@ -26,8 +27,11 @@ use std::{collections::BTreeMap, path::PathBuf};
 #[derive(clap::Args)]
 pub struct PlanOptions {
     /// The model: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
-    #[arg(long, value_name = "SOURCE")]
-    model: ModelSource,
+    #[arg(long, value_name = "SOURCE", required_unless_present = "print_fleet")]
+    model: Option<ModelSource>,
+    /// Print the running cluster's machines as a file for --fleet, in which you can try a purchase
+    #[arg(long, conflicts_with_all = ["model", "draft", "fleet", "sessions", "context", "json"])]
+    print_fleet: bool,
     /// A draft model, as for `up`
     #[arg(long, value_name = "SOURCE")]
     draft: Option<ModelSource>,
@@ -51,8 +55,13 @@ pub struct PlanOptions {
 }
 
 pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
+    let Some(model) = &options.model else {
+        let status = options.client.build_client()?.fetch_status().await?;
+        write_output(&fleet_file::format_fleet(&build_live_pool(&status, ContentHash([0; 32])), &status.local.name)?);
+        return Ok(());
+    };
     let request = ModelRequest {
-        source: options.model.to_string(),
+        source: model.to_string(),
         options: ModelOptions {
             draft: options.draft.as_ref().map(ToString::to_string),
             session_count: Some(options.sessions),

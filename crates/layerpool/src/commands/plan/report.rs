@@ -3,10 +3,10 @@
 use crate::commands::status::format_weights;
 use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
-    ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState, Pool,
-    Traffic, Workload, assess_failure, assess_paging, assess_wireless_loss, assign_backups, explain_nodes,
-    get_share_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second,
-    sum_assigned_bytes, sum_model_disk_bytes,
+    Advice, ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState,
+    Pool, Traffic, Workload, assess_failure, assess_paging, assess_wireless_loss, assign_backups, explain_nodes,
+    find_best_change, get_share_disk_bytes, plan_standbys, predict_drafters, predict_first_token_seconds,
+    predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
     ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, PagingCost, Share, Stage,
@@ -40,6 +40,8 @@ pub struct PlanReport {
     pub coverage: Option<String>,
     /// What is left once all copies exist and all wireless machines leave. `None` if none of them has layers.
     after_wireless_loss: Option<FailureOutcome>,
+    /// The change to the machines that would make this plan fastest.
+    advice: Option<Advice>,
     transfer_bytes: u64,
     transfer_seconds: f64,
     chains: Vec<ChainReport>,
@@ -172,6 +174,7 @@ impl PlanReport {
             serving: None,
             coverage: None,
             after_wireless_loss,
+            advice: find_best_change(Inputs { workload, pool, chains: &chains }),
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
             transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),
             chains: chains.iter().map(|current| describe_chain(pool, current)).collect(),
@@ -212,6 +215,9 @@ impl PlanReport {
             text += &format!(
                 "Draft model: {size} on {node}, with a cache of {cache_tokens} tokens; {percent:.0}% acceptance assumed\n"
             );
+        }
+        if let Some(advice) = &self.advice {
+            text += &format!("Best change: {}\n", sanitize_line(&advice.to_string()));
         }
         if let Some(serving) = &self.serving {
             text += &format!("Serving now: {}\n", serving.format_text());
