@@ -26,6 +26,9 @@ const MIN_GROUP_GAIN: f64 = 1.25;
 /// The spares that are offered to one of several chains: at most, and if it may only exchange nodes for them.
 const MAX_OFFERED_SPARE_COUNT: usize = 16;
 const SUBSTITUTE_COUNT: usize = 6;
+/// The least size of the sample that stands for a large pool and its workload.
+const MIN_SAMPLE_HOST_COUNT: usize = 200;
+const MIN_SAMPLE_SESSION_COUNT: u32 = 80;
 /// A shorter transfer does not affect the choice of nodes.
 const MIN_CONSIDERED_TRANSFER_SECONDS: f64 = 120.0;
 /// The local search of a whole plan.
@@ -48,8 +51,9 @@ fn search_chains<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u
     let single = search_most_tokens(context, hosts, session_count, |hosts| {
         Some(vec![search_single_chain(context, hosts.to_vec(), session_count, STEP_BUDGET)?])
     });
-    let replicas =
-        search_most_tokens(context, hosts, session_count, |hosts| search_replicas(context, hosts, session_count));
+    let replicas = extrapolate_replicas(context, hosts, session_count).or_else(|| {
+        search_most_tokens(context, hosts, session_count, |hosts| search_replicas(context, hosts, session_count))
+    });
     let is_better = |(tokens, layouts): &(f64, Vec<ChainLayout>)| {
         let is_faster = |(single_tokens, _): &(f64, _)| *tokens > MIN_REPLICA_GAIN * single_tokens;
         single.as_ref().is_none_or(|single| count_free_spares(hosts, layouts).is_some() && is_faster(single))
@@ -65,7 +69,7 @@ fn search_most_tokens<'a>(
     slot_count: u32,
     search: impl Fn(&[Host<'a>]) -> Option<Vec<ChainLayout>>,
 ) -> Option<(f64, Vec<ChainLayout>)> {
-    let get_rate = |id: NodeId| context.pool.nodes[&id].get_downlink().bits_per_second;
+    let get_rate = |id| get_download_rate(context, id);
     let search_hosts = |is_included: &dyn Fn(NodeId) -> bool| {
         search(&Vec::from_iter(hosts.iter().filter(|host| is_included(host.id)).cloned()))
     };
@@ -80,6 +84,45 @@ fn search_most_tokens<'a>(
     }
     let attach_tokens = |layouts: Vec<_>| (context.estimate_tokens(&layouts, slot_count, context.horizon), layouts);
     candidates.into_iter().map(attach_tokens).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+/// Chooses the links to use and the slots of a chain on an even sample of a large pool, and builds only that plan on all
+/// of it. `None` for a small pool, and if the choice does not carry over.
+fn extrapolate_replicas<'a>(
+    context: &Context<'a>,
+    hosts: &[Host<'a>],
+    session_count: u32,
+) -> Option<(f64, Vec<ChainLayout>)> {
+    let stride = (hosts.len() / MIN_SAMPLE_HOST_COUNT).min((session_count / MIN_SAMPLE_SESSION_COUNT) as usize);
+    let sample_session_count = (stride > 1).then(|| session_count.div_ceil(stride as u32))?;
+    let mut hosts = Capacity::new(context, MIN_REPLICA_SLOT_COUNT).rank_hosts(hosts.to_vec());
+    let sample = Vec::from_iter(hosts.iter().skip(stride / 2).step_by(stride).cloned());
+    let search_sample = |hosts: &[Host<'a>]| search_replicas(context, hosts, sample_session_count);
+    let (_, sample_layouts) = search_most_tokens(context, &sample, sample_session_count, search_sample)?;
+
+    let min_rate = list_nodes(&sample_layouts).map(|id| get_download_rate(context, id)).min()?;
+    let has_leaving_node = list_nodes(&sample_layouts).any(|id| context.is_expected_to_leave(id));
+    let max_used_count = count_free_spares(&hosts, &[])?;
+    hosts.retain(|host| {
+        get_download_rate(context, host.id) >= min_rate / 2
+            && (has_leaving_node || !context.is_expected_to_leave(host.id))
+    });
+    // With one more slot in each chain, fewer nodes suffice.
+    let slot_count = sample_layouts[0].slot_count;
+    let chain_counts = [slot_count, slot_count + 1]
+        .map(|count| session_count.div_ceil(count).min(session_count / MIN_REPLICA_SLOT_COUNT));
+    let pack_chains = |count| {
+        pack_replicas(context, &hosts, session_count, count)
+            .filter(|layouts| list_nodes(layouts).count() <= max_used_count)
+    };
+    let mut layouts = chain_counts.into_iter().find_map(pack_chains)?;
+    let indexes = Vec::from_iter(0..layouts.len());
+    refine_replicas(context, &hosts, &mut layouts, &indexes);
+    Some((context.estimate_tokens(&layouts, session_count, context.horizon), layouts))
+}
+
+fn get_download_rate(context: &Context, id: NodeId) -> u64 {
+    context.pool.nodes[&id].get_downlink().bits_per_second
 }
 
 /// The hosts that `layouts` may still take. `None` if they leave too few spares.
