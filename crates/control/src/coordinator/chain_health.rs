@@ -119,12 +119,10 @@ impl ChainMonitor {
             };
             for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| can_take_streams(lost)) {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
-                // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
+                // A pending chain has the other streams in its committed state.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
                 let routers = if is_successor { lost.list_routers(step) } else { Vec::new() };
-                let is_draining_standby = is_successor && status.get_phase() == ChainPhase::Draining;
-                if !status.is_pending() && lost.observation.is_interrupted || is_draining_standby || !routers.is_empty()
-                {
+                if !status.is_pending() || !routers.is_empty() {
                     let streams = MovingStreams { epoch, routers, loss_ms: step.clock_ms };
                     health.history.arrivals.push(Arrival::new(step.now, streams));
                 }

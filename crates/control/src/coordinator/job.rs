@@ -20,8 +20,8 @@ use crate::{
     view::is_chain_for,
 };
 use layerpool_planner::{
-    ChainLayout, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool,
-    PoolNode, Workload,
+    ChainLayout, CurrentChain, Decision, GroupPolicy, Hop, HopMeasurement, Inputs, PlacementError, Planner,
+    PolicyState, Pool, PoolNode, Workload,
 };
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ContentHash, DeploymentId, NodeFacts, NodeId, ShardKey, StorageFacts,
@@ -64,6 +64,8 @@ pub struct PlanJob {
     pub(super) clock_ms: u64,
     /// The cluster has just started, so absent and unmeasured nodes are no reason to move copies.
     pub(super) is_starting: bool,
+    /// Replaces the policy of this process, in the simulator.
+    pub(crate) group_policy: Option<GroupPolicy>,
 }
 
 pub struct PlanOutcome {
@@ -270,6 +272,7 @@ impl PlanJob {
             (id, convert_facts(&member.facts, (member.link.uplink, member.link.downlink)))
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
+        pool.group_policy = self.group_policy.unwrap_or(pool.group_policy);
         self.apply_slowdowns(&mut pool);
         self.offer_draining_stages(placement, &mut pool);
         pool.exclusions.clone_from(&self.exclusions);

@@ -345,6 +345,7 @@ impl Planning {
             exclusions: step.list_exclusions(),
             hops: self.hops.collect_measurements(step, paths),
             clock_ms: step.clock_ms,
+            group_policy: None,
             is_starting: self.is_cold_start
                 && step.now < self.start_time + Timer::ColdGrace
                 && step.deployment.get_summary().active_epoch <= self.start_epoch,

@@ -43,14 +43,8 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     error_percent: 0,
 };
 
-/// From this seed on, machines compute so slowly that wired ones form groups.
+/// From this seed on, the planner forms groups wherever they fit.
 pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
-const GROUP_SPEED: ComputeSpeed = ComputeSpeed {
-    read_bytes_per_second: SPEED.read_bytes_per_second / 10_000,
-    matrix_operations_per_second: SPEED.matrix_operations_per_second / 10_000,
-    attention_operations_per_second: SPEED.attention_operations_per_second / 10_000,
-    ..SPEED
-};
 /// Of each divided tensor. It is also the number of KV heads.
 pub const PART_COUNT: u32 = 64;
 
@@ -174,7 +168,6 @@ pub struct Machine {
     pub drops_large_packets: bool,
     pub shards: BTreeMap<ContentHash, ShardSet>,
     pub slices: BTreeMap<(ContentHash, Share), ShardSet>,
-    pub forms_groups: bool,
     pub process: Option<Process>,
 }
 
@@ -210,7 +203,6 @@ impl Machine {
             drops_large_packets: false,
             shards: BTreeMap::new(),
             slices: BTreeMap::new(),
-            forms_groups: false,
             process: None,
         }
     }
@@ -227,7 +219,7 @@ impl Machine {
             disk_budget_bytes: self.disk_budget_bytes,
             disk_read_bytes_per_second: Some(1_000_000_000),
             storage: self.storage.clone(),
-            speed: Some(if self.forms_groups { GROUP_SPEED } else { SPEED }),
+            speed: Some(SPEED),
             cpu_share_percent: self.cpu_share_percent,
             availability: self.availability,
             resume_count: self.resume_count,

@@ -6,7 +6,11 @@ use super::{
 };
 use crate::chain_status::ChainStatus;
 use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, DeploymentId, NodeId, ShardSet};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 impl World {
     pub fn is_fully_serving(&self) -> bool {
@@ -22,6 +26,16 @@ impl World {
             format!("chain {id} of model {} on {indexes:?}: {:?}\n", chain.model.0[0], status.state)
         });
         plans.map(|(epoch, plan)| format!("plan {epoch}: {}\n", plan.reason)).chain(chains).collect()
+    }
+
+    /// With `LAYERPOOL_TRACE` set, prints `describe_plans` if it has changed.
+    pub fn trace_plans(&self) {
+        static IS_ENABLED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("LAYERPOOL_TRACE").is_some());
+        thread_local!(static LAST_TEXT: Cell<String> = Cell::default());
+        let text = IS_ENABLED.then(|| self.describe_plans());
+        if let Some(text) = text.filter(|text| LAST_TEXT.replace(text.clone()) != *text) {
+            println!("at {:.1?}:\n{text}", self.now);
+        }
     }
 
     /// The chains of all added models.

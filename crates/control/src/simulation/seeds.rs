@@ -1,5 +1,6 @@
 //! Runs a seeded check over a range of seeds on all cores.
 
+use super::machine::FIRST_GROUP_SEED;
 use std::{
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -43,6 +44,11 @@ pub fn assert_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<()
     let failures = collect_failures(select_seeds(default_count), 20, run_seed);
     let lines: Vec<String> = failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(failures.is_empty(), "{}", lines.join("\n"));
+}
+
+/// The same with the seeds at which the planner forms groups.
+pub fn assert_group_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<(), String> + Sync) {
+    assert_seeds_pass(default_count, |seed| run_seed(FIRST_GROUP_SEED + seed));
 }
 
 /// Asserts that one of the first `seed_count` seeds fails with a message that contains `expected`.

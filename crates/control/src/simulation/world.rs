@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{ControlError, commands::Request, node::Effects};
 use layerpool_membership::{HopError, swim::Output};
-use layerpool_planner::list_weight_shards;
+use layerpool_planner::{GroupPolicy, list_weight_shards};
 use layerpool_transport::MAX_DATAGRAM_PAYLOAD_BYTES;
 use layerpool_types::{LinkEstimate, NodeId, ShardKey};
 use rand::{Rng, SeedableRng};
@@ -62,6 +62,7 @@ pub struct World {
     /// Added to the links' own: the fraction of datagrams lost, which are also duplicated and delayed by up to a second.
     pub disturbance: f64,
     pub has_backups: bool,
+    group_policy: GroupPolicy,
     /// How long one shard takes to fetch.
     pub ticks_per_shard: u32,
     /// How long a stage takes to load from disk.
@@ -100,6 +101,7 @@ impl World {
             distant_machines: BTreeSet::new(),
             disturbance: 0.0,
             has_backups: true,
+            group_policy: if seed >= FIRST_GROUP_SEED { GroupPolicy::Always } else { GroupPolicy::WhereFaster },
             ticks_per_shard: 1,
             load_time: LOAD_TIME,
             planning_time: Duration::ZERO,
@@ -116,7 +118,6 @@ impl World {
             event_count: 0,
             tick_count: 0,
         };
-        world.machines.iter_mut().for_each(|machine| machine.forms_groups = seed >= FIRST_GROUP_SEED);
         world.install_model_files(0);
         for (index, machine) in world.machines.iter_mut().enumerate() {
             machine.start_process(Duration::ZERO, index == 0, &mut world.random);
@@ -334,7 +335,8 @@ impl World {
             let delay = self.draw_delay(Duration::from_millis(10)) + self.machines[index].write_delay;
             self.queue_input(index, delay, Input::Write(state));
         }
-        for job in effects.plan_jobs {
+        for mut job in effects.plan_jobs {
+            job.group_policy = Some(self.group_policy);
             let delay = self.draw_delay(Duration::from_millis(20)) + self.planning_time;
             self.queue_input(index, delay, Input::Plan(job.run_planner()));
         }
@@ -348,6 +350,8 @@ impl World {
         }
         if let Some(entry) = effects.committed {
             self.checker.check_committed(&entry);
+            #[cfg(test)]
+            self.trace_plans();
             let revoked = entry.nodes.iter_rows().filter(|(_, record)| record.is_removed).map(|(id, _)| id).collect();
             let swim = &mut self.get_process(index).swim;
             swim.set_beacon(entry.version.into());

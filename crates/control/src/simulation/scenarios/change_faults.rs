@@ -4,7 +4,7 @@ use crate::Workload;
 use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{SESSION_COUNT, get_machine_index},
-    seeds::assert_seeds_pass,
+    seeds::{assert_group_seeds_pass, assert_seeds_pass},
     steps::{FAULTS, Fault, build_other_workload},
 };
 use layerpool_types::{Availability, ChainPhase};
@@ -134,6 +134,11 @@ fn long_stream_and_service_outlast_a_short_fault_during_any_change() {
 }
 
 #[test]
+fn long_stream_and_service_outlast_a_short_fault_during_any_change_of_groups() {
+    assert_group_seeds_pass(20, run_short_fault);
+}
+
+#[test]
 fn stream_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
     run_short_fault(730_199).unwrap();
 }
@@ -167,6 +172,11 @@ fn drain_without_any_fault_suspends_its_stream_for_one_load_whenever_the_transfe
 #[test]
 fn stream_resumes_after_a_fault_and_again_after_the_handover_of_a_drain() {
     run_short_fault(1422).unwrap();
+}
+
+#[test]
+fn stream_that_leaves_a_draining_chain_is_awaited_on_a_successor_that_has_just_frozen() {
+    run_short_fault(1092).unwrap();
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod disk_budgets;
 mod drafters;
 mod forks;
 mod golden_traces;
+mod groups;
 mod interrupted_changes;
 mod lasting_faults;
 mod leader_changes;

@@ -3,7 +3,7 @@
 use crate::commands::Request;
 use crate::simulation::{
     machine::{FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
-    seeds::{assert_defect_caught, assert_seeds_pass},
+    seeds::{assert_defect_caught, assert_group_seeds_pass, assert_seeds_pass},
     world::{Defect, World},
 };
 use layerpool_types::Availability;
@@ -316,6 +316,16 @@ fn invariants_hold_and_service_returns_under_long_streams() {
 #[test]
 fn invariants_hold_and_all_slots_return_with_experts_on_disk() {
     assert_seeds_pass(60, run_short_pool);
+}
+
+#[test]
+fn invariants_hold_and_service_returns_with_groups() {
+    assert_group_seeds_pass(40, |seed| run_faults(seed, None, seed % 2 == 0));
+}
+
+#[test]
+fn invariants_hold_and_all_slots_return_with_groups_and_experts_on_disk() {
+    assert_group_seeds_pass(20, run_short_pool);
 }
 
 #[test]

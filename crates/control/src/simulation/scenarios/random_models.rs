@@ -5,7 +5,7 @@ use crate::{
     Workload,
     simulation::{
         WIRED_LINK, World, build_workload,
-        seeds::assert_seeds_pass,
+        seeds::{assert_group_seeds_pass, assert_seeds_pass},
         steps::{FAULTS, build_host_fleet},
     },
 };
@@ -86,6 +86,11 @@ fn every_chain_has_its_own_model_through_random_changes() {
     assert_seeds_pass(16, run_changes);
 }
 
+#[test]
+fn every_group_has_its_own_model_through_random_changes() {
+    assert_group_seeds_pass(4, run_changes);
+}
+
 /// Each round runs a stream on the default model and on two added ones, and then takes one machine away for a while.
 fn run_losses(seed: u64) -> Result<(), String> {
     // Any three hosts hold all models.
@@ -131,4 +136,9 @@ fn run_losses(seed: u64) -> Result<(), String> {
 #[test]
 fn streams_of_all_models_outlast_the_loss_of_any_machine() {
     assert_seeds_pass(16, run_losses);
+}
+
+#[test]
+fn streams_of_all_models_outlast_the_loss_of_any_member() {
+    assert_group_seeds_pass(4, run_losses);
 }
