@@ -97,6 +97,9 @@ pub struct StageStatus {
     #[serde(default)]
     pub share: layerpool_types::Share,
     pub weight_bytes: u64,
+    /// The further weights, which are experts without memory.
+    #[serde(default)]
+    pub on_disk_bytes: u64,
     pub cache_bytes: u64,
     pub scratch_bytes: u64,
 }

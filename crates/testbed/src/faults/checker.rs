@@ -190,7 +190,7 @@ impl Checker<'_> {
             self.check_promise(count_covered_layers(chain) == Some(layer_count), Promise::CompleteChain, || {
                 format!("{} does not cover each of {layer_count} layers once", chain.describe_placement())
             });
-            let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes).sum();
+            let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes + stage.on_disk_bytes).sum();
             self.check_promise(weight_bytes >= min_weight_bytes, Promise::MemoryBudget, || {
                 format!("{} counts {weight_bytes} of {min_weight_bytes} bytes of weights", chain.describe_placement())
             });
@@ -357,6 +357,7 @@ mod tests {
             layer_count: 1,
             share: Share::WHOLE,
             weight_bytes: 1000,
+            on_disk_bytes: 0,
             cache_bytes: 2560,
             scratch_bytes: 40,
         };

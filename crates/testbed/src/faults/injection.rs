@@ -79,7 +79,7 @@ impl Harness {
     /// Makes the nodes' wall clocks follow a file each. Call it before they start.
     pub fn enable_clock_jumps(&mut self) -> Result<()> {
         for node in &mut self.cluster.nodes {
-            node.environment = list_clock_variables(&get_clock_path(node));
+            node.environment.extend(list_clock_variables(&get_clock_path(node)));
             set_clock_offset(node, 0)?;
         }
         let node = &self.cluster.nodes[0];
