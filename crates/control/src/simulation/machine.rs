@@ -43,8 +43,10 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     error_percent: 0,
 };
 
-/// From this seed on, the planner forms groups wherever they fit.
+/// From this seed on, the planner forms groups wherever they fit. Lower seeds have none, so that each keeps its placement.
 pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
+/// From this seed on, it forms them where they are faster.
+pub const FIRST_FASTER_GROUP_SEED: u64 = 2_000_000_000;
 /// Of each divided tensor. It is also the number of KV heads.
 pub const PART_COUNT: u32 = 64;
 

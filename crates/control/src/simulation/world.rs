@@ -2,7 +2,10 @@
 
 use super::{
     checker::Checker,
-    machine::{FIRST_GROUP_SEED, Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
+    machine::{
+        FIRST_FASTER_GROUP_SEED, FIRST_GROUP_SEED, Input, Machine, Process, WIRED_LINK, build_workload,
+        get_machine_index,
+    },
     streams::Streams,
     worker::LOAD_TIME,
 };
@@ -101,7 +104,11 @@ impl World {
             distant_machines: BTreeSet::new(),
             disturbance: 0.0,
             has_backups: true,
-            group_policy: if seed >= FIRST_GROUP_SEED { GroupPolicy::Always } else { GroupPolicy::WhereFaster },
+            group_policy: match seed {
+                ..FIRST_GROUP_SEED => GroupPolicy::Never,
+                FIRST_GROUP_SEED..FIRST_FASTER_GROUP_SEED => GroupPolicy::Always,
+                _ => GroupPolicy::WhereFaster,
+            },
             ticks_per_shard: 1,
             load_time: LOAD_TIME,
             planning_time: Duration::ZERO,

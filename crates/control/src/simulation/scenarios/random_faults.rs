@@ -2,7 +2,7 @@
 
 use crate::commands::Request;
 use crate::simulation::{
-    machine::{FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
+    machine::{FIRST_FASTER_GROUP_SEED, FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
     seeds::{assert_defect_caught, assert_group_seeds_pass, assert_seeds_pass},
     world::{Defect, World},
 };
@@ -321,6 +321,11 @@ fn invariants_hold_and_all_slots_return_with_experts_on_disk() {
 #[test]
 fn invariants_hold_and_service_returns_with_groups() {
     assert_group_seeds_pass(40, |seed| run_faults(seed, None, seed % 2 == 0));
+}
+
+#[test]
+fn invariants_hold_and_service_returns_where_groups_are_faster() {
+    assert_seeds_pass(30, |seed| run_faults(FIRST_FASTER_GROUP_SEED + seed, None, seed % 2 == 0));
 }
 
 #[test]
