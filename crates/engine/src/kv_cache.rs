@@ -95,8 +95,8 @@ impl KvGeometry {
     }
 
     /// The values in the partial result of one KV head and chunk.
-    pub fn get_partial_length(&self) -> usize {
-        self.shape.get_partial_length(self.heads_per_kv_head)
+    pub fn get_partial_length(&self, row_count: usize) -> usize {
+        self.shape.get_partial_length(row_count * self.heads_per_kv_head)
     }
 
     /// The shape and the number of the heads of attention, and of the indexer.

@@ -61,7 +61,7 @@ pub(crate) struct Attention<'a, 'b> {
 impl Attention<'_, '_> {
     pub fn run_tasks(&self, pool: &mut ComputePool) {
         let (isa, plan) = (pool.get_isa(), self.plan);
-        let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = plan.geometry;
+        let KvGeometry { shape, value_width, kv_head_count, .. } = plan.geometry;
         // For each divided head, the leading chunks that are merged in its first partial result. A thread takes adjacent
         // tasks in order, so most tasks extend that result instead of writing one for each chunk.
         let merged_counts = &[const { AtomicUsize::new(0) }; MAX_DIVIDED_HEADS];
@@ -70,7 +70,7 @@ impl Attention<'_, '_> {
             if heads.is_empty() {
                 return;
             }
-            let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
+            let first_row = job.span.first_row + rows.start;
             let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
             let pages = if job.is_selected {
                 let positions = (self.get_selection)(first_row);
@@ -78,15 +78,7 @@ impl Attention<'_, '_> {
             } else {
                 pages.skip_first_position(plan.skips_first_position)
             };
-            let queries = AttentionQueries {
-                values: &self.queries.as_slice()[first_row * row_stride + heads.start * key_width..],
-                row_stride,
-                row_count: rows.len(),
-                head_count: heads.len(),
-                first_position: job.span.start_position + rows.start,
-                scale: self.scale,
-                sinks: self.sinks.get(heads.clone()).unwrap_or_default(),
-            };
+            let queries = self.select_queries(job, rows, heads.clone());
             match self.locate_partials(job, kv_head) {
                 Some((head, locate_chunks)) if merged_counts[head].load(Ordering::Acquire) == chunks.start => {
                     // SAFETY: each head has its own range. Its first partial result is accessed only by the task that
@@ -96,7 +88,7 @@ impl Attention<'_, '_> {
                     merged_counts[head].store(chunks.end, Ordering::Release);
                 }
                 Some((_, locate_chunks)) => {
-                    // SAFETY: only this task has this head and these chunks, which do not include the first.
+                    // SAFETY: only this task has this head and these chunks, which follow the leading ones.
                     let partials = unsafe { self.partials.get_part(0, locate_chunks(chunks.clone())) };
                     compute_attention_chunks(isa, &pages, &queries, chunks, partials);
                 }
@@ -115,25 +107,44 @@ impl Attention<'_, '_> {
                     let partials =
                         [0..1, separate_chunks].map(|chunks| &self.partials.as_slice()[locate_chunks(chunks)]);
                     let heads = plan.geometry.get_query_heads(kv_head);
-                    let columns = heads.start * value_width..heads.end * value_width;
-                    // SAFETY: the output is borrowed exclusively, and only this task has this row and KV head.
-                    let output = unsafe { self.output.get_part(job.span.first_row, columns) };
-                    let sinks = self.sinks.get(heads.start..).unwrap_or_default();
-                    merge_attention_chunks(isa, shape, &partials, sinks, output);
+                    // SAFETY: the output is borrowed exclusively, and only this task has these rows and this KV head.
+                    let output = unsafe { self.output.get_output(job.span.first_row, heads.start * value_width) };
+                    let queries = self.select_queries(job, 0..job.span.row_count, heads);
+                    merge_attention_chunks(isa, shape, &queries, &partials, output);
                 }
             });
+        }
+    }
+
+    /// `rows` count from the start of the job's span.
+    fn select_queries(&self, job: &Job, rows: Range<usize>, heads: Range<usize>) -> AttentionQueries<'_> {
+        let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
+        AttentionQueries {
+            values: &self.queries.as_slice()[first_row * row_stride + heads.start * self.plan.geometry.key_width..],
+            row_stride,
+            row_count: rows.len(),
+            head_count: heads.len(),
+            first_position: job.span.start_position + rows.start,
+            scale: self.scale,
+            sinks: self.sinks.get(heads).unwrap_or_default(),
         }
     }
 
     /// The index of the divided head, and a map from its chunks to their range in `partials`. `None` if the job is not
     /// divided by chunks.
     fn locate_partials(&self, job: &Job, kv_head: usize) -> Option<(usize, impl Fn(Range<usize>) -> Range<usize>)> {
-        let Division::Chunks { partial_offset, first_divided_head } = job.division else { return None };
-        let geometry = &self.plan.geometry;
-        let start = partial_offset + kv_head * job.span.count_chunks() * geometry.get_partial_length();
-        let length = geometry.shape.get_partial_length(geometry.get_query_heads(kv_head).len());
+        let Division::Chunks { partial_offset, first_divided_head, leading_chunk_count } = job.division else {
+            return None;
+        };
+        let (geometry, row_count) = (&self.plan.geometry, job.span.row_count);
+        // The leading chunks share the first partial result.
+        let count_partials =
+            move |chunk_count: usize| chunk_count.min(1) + chunk_count.saturating_sub(leading_chunk_count);
+        let start =
+            partial_offset + kv_head * count_partials(job.span.count_chunks()) * geometry.get_partial_length(row_count);
+        let length = geometry.shape.get_partial_length(row_count * geometry.get_query_heads(kv_head).len());
         Some((first_divided_head + kv_head, move |chunks: Range<usize>| {
-            start + chunks.start * length..start + chunks.end * length
+            start + count_partials(chunks.start) * length..start + count_partials(chunks.end) * length
         }))
     }
 }

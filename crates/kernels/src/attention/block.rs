@@ -101,11 +101,16 @@ fn attend_block<S: Simd>(
     let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end, &mut scratch);
     let starts = scratch.take_slice::<usize>(block.len());
     for (start, (row, head)) in starts.iter_mut().zip(queries.list_heads(block.clone())) {
-        *start = output.get_offset(row, head * shape.value_width);
+        *start = match destination {
+            Destination::Results => output.get_offset(row, head * shape.value_width),
+            _ => (row * queries.head_count + head) * shape.value_width,
+        };
     }
     let (mut totals, mut softmaxes) = (Totals::new(), Softmaxes::zeroed());
-    let (first_field, field_count) =
-        (queries.head_count * shape.value_width + block.start * PARTIAL_FIELD_COUNT, block.len() * PARTIAL_FIELD_COUNT);
+    let (first_field, field_count) = (
+        queries.count_queries() * shape.value_width + block.start * PARTIAL_FIELD_COUNT,
+        block.len() * PARTIAL_FIELD_COUNT,
+    );
     match destination {
         Destination::Partials(_) => {}
         _ if is_continued => totals.softmaxes.read_fields(output.get_columns(0, first_field, field_count)),

@@ -27,6 +27,7 @@ use self::merge::{PARTIAL_FIELD_COUNT, Totals};
 pub use self::page::{store_position, store_record};
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, dispatch};
+use crate::tiling::split_evenly;
 use crate::{Isa, OutputRows, ShapeError};
 
 pub const PAGE_POSITIONS: usize = 64;
@@ -104,9 +105,9 @@ impl KvShape {
         self.value_width
     }
 
-    /// Elements that `compute_attention_chunks` writes for each chunk.
-    pub fn get_partial_length(&self, head_count: usize) -> usize {
-        head_count * self.value_width + (head_count * PARTIAL_FIELD_COUNT).next_multiple_of(MAX_LANES)
+    /// Elements that `compute_attention_chunks` writes for each chunk. `query_count` is rows times heads.
+    pub fn get_partial_length(&self, query_count: usize) -> usize {
+        query_count * self.value_width + (query_count * PARTIAL_FIELD_COUNT).next_multiple_of(MAX_LANES)
     }
 }
 
@@ -207,8 +208,8 @@ pub fn compute_attention(isa: Isa, pages: &KvPages<'_>, queries: &AttentionQueri
     attend_queries(isa, pages, queries, Destination::Results, output);
 }
 
-/// The partial results of one query row for `chunks`, a subrange of `0..=first_position / CHUNK_POSITIONS`, so that
-/// threads can split a long context. `partials` has `get_partial_length` elements for each of `chunks`.
+/// The partial results for `chunks`, a subrange of `0..=first_position / CHUNK_POSITIONS`, so that threads can split a
+/// long context. All rows are in the same chunk. `partials` has `get_partial_length` elements for each of `chunks`.
 pub fn compute_attention_chunks(
     isa: Isa,
     pages: &KvPages<'_>,
@@ -240,41 +241,56 @@ fn select_partials<'a>(
     partials: &'a mut [f32],
     partial_count: usize,
 ) -> OutputRows<'a> {
-    let partial_length = shape.get_partial_length(queries.head_count);
-    assert_eq!(queries.row_count, 1, "partial results are defined for one query row");
-    assert!(chunks.end <= queries.first_position / CHUNK_POSITIONS + 1, "chunks {chunks:?} exceed the query position");
+    let partial_length = shape.get_partial_length(queries.count_queries());
+    let [first_chunk, last_chunk] =
+        [0, queries.row_count - 1].map(|row| (queries.first_position + row) / CHUNK_POSITIONS);
+    assert_eq!(first_chunk, last_chunk, "partial results are defined for query rows in one chunk");
+    assert!(chunks.end <= last_chunk + 1, "chunks {chunks:?} exceed the query position");
     assert_eq!(partials.len(), partial_count * partial_length, "partials has the wrong length");
     OutputRows::new(partials, partial_length)
 }
 
-/// Merges the partial results in `partials`, which cover all chunks in order, into the bits that `compute_attention`
-/// gives. `output` has `value_width` elements for each head.
-pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], sinks: &[f32], output: &mut [f32]) {
-    let (sum_count, partial_length) = (output.len(), shape.get_partial_length(output.len() / shape.value_width));
+/// Merges the partial results of `queries` in `partials`, which cover all chunks in order, into the output that
+/// `compute_attention` gives.
+pub fn merge_attention_chunks(
+    isa: Isa,
+    shape: KvShape,
+    queries: &AttentionQueries<'_>,
+    partials: &[&[f32]],
+    mut output: OutputRows<'_>,
+) {
+    let (query_count, width) = (queries.count_queries(), shape.value_width);
+    let partial_length = shape.get_partial_length(query_count);
     assert!(partials.iter().all(|run| run.len().is_multiple_of(partial_length)), "partials has the wrong length");
     dispatch!(isa, |simd| {
-        output.fill(0.0);
-        for (block_index, output) in output.chunks_mut(BLOCK_QUERIES * shape.value_width).enumerate() {
-            let (first_head, head_count) = (block_index * BLOCK_QUERIES, output.len() / shape.value_width);
+        for block in split_evenly(query_count, BLOCK_QUERIES) {
             let (mut totals, mut softmaxes): (_, Softmaxes) = (Totals::new(), bytemuck::Zeroable::zeroed());
+            for (row, head) in queries.list_heads(block.clone()) {
+                output.get_columns(row, head * width, width).fill(0.0);
+            }
             for partial in partials.iter().flat_map(|run| run.chunks_exact(partial_length)) {
-                softmaxes.read_fields(
-                    &partial[sum_count + first_head * PARTIAL_FIELD_COUNT..][..head_count * PARTIAL_FIELD_COUNT],
-                );
-                totals.add_chunk(simd, &softmaxes, head_count);
-                let sums = partial[first_head * shape.value_width..].chunks_exact(shape.value_width);
-                for (head, (total_sums, sums)) in output.chunks_exact_mut(shape.value_width).zip(sums).enumerate() {
-                    totals.merge_sums(simd, head, total_sums, sums);
+                let (sums, fields) = partial.split_at(query_count * width);
+                softmaxes.read_fields(&fields[block.start * PARTIAL_FIELD_COUNT..block.end * PARTIAL_FIELD_COUNT]);
+                totals.add_chunk(simd, &softmaxes, block.len());
+                for (query, (row, head)) in queries.list_heads(block.clone()).enumerate() {
+                    let total_sums = output.get_columns(row, head * width, width);
+                    totals.merge_sums(simd, query, total_sums, &sums[(block.start + query) * width..][..width]);
                 }
             }
-            for (head, sums) in output.chunks_exact_mut(shape.value_width).enumerate() {
-                totals.normalize_sums(simd, head, sinks.get(first_head + head).copied(), sums);
+            for (query, (row, head)) in queries.list_heads(block).enumerate() {
+                let sink = queries.sinks.get(head).copied();
+                totals.normalize_sums(simd, query, sink, output.get_columns(row, head * width, width));
             }
         }
     })
 }
 
 impl AttentionQueries<'_> {
+    #[inline(always)]
+    fn count_queries(&self) -> usize {
+        self.row_count * self.head_count
+    }
+
     /// `query` counts the heads of all rows in order.
     #[inline(always)]
     fn get_position(&self, query: usize) -> usize {

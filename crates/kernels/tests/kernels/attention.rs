@@ -383,28 +383,34 @@ proptest! {
         for isa in Isa::list_supported() {
             prop_assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&expected), "{}", isa);
 
-            // One row and some of its heads, before the later positions are stored, with each chunk computed apart.
+            // Some rows and heads, before the later positions are stored, with each chunk computed apart.
             let (row, heads) = (row_count / 2, head_count / 3..head_count);
-            let cache = sequence.store_positions(isa, first_position + row + 1, stale_byte);
-            let queries = sequence.select_queries(row..row + 1, heads.clone());
-            let partial_length = sequence.shape.get_partial_length(heads.len());
+            let chunk_end = (first_position + row + 1).next_multiple_of(CHUNK_POSITIONS) - first_position;
+            let rows = row..chunk_end.min(row + 1 + usize::from(stale_byte != 0x80) * row_count / 3).min(row_count);
+            let cache = sequence.store_positions(isa, first_position + rows.end, stale_byte);
+            let queries = sequence.select_queries(rows.clone(), heads.clone());
+            let partial_length = sequence.shape.get_partial_length(rows.len() * heads.len());
             let mut partials = vec![f32::NAN; (queries.first_position / CHUNK_POSITIONS + 1) * partial_length];
             let (first_partial, other_partials) = partials.split_at_mut(partial_length);
             let other_chunks = 1..1 + other_partials.len() / partial_length;
             compute_attention_chunks(isa, &cache.get_pages(), &queries, other_chunks, other_partials);
             compute_attention_chunks(isa, &cache.get_pages(), &queries, 0..1, first_partial);
-            let mut merged = vec![f32::NAN; heads.len() * widths.1];
-            merge_attention_chunks(isa, sequence.shape, &[&partials], queries.sinks, &mut merged);
-            let expected = &expected[(row * head_count + heads.start) * widths.1..][..merged.len()];
-            prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
+            let row_width = heads.len() * widths.1;
+            let merge_partials = |partials: &[&[f32]]| {
+                let mut merged = vec![f32::NAN; rows.len() * row_width];
+                merge_attention_chunks(isa, sequence.shape, &queries, partials, OutputRows::new(&mut merged, row_width));
+                get_bits(&merged)
+            };
+            let get_expected_bits = |row| get_bits(&expected[(row * head_count + heads.start) * widths.1..][..row_width]);
+            let expected = Vec::from_iter(rows.clone().flat_map(get_expected_bits));
+            prop_assert_eq!(&merge_partials(&[&partials]), &expected, "{}", isa);
 
             // Each prefix of the chunks, accumulated in runs of up to two.
             let (chunk_count, mut prefix) = (partials.len() / partial_length, vec![f32::NAN; partial_length]);
             for start in (0..chunk_count).step_by(2) {
                 let end = chunk_count.min(start + 2);
                 accumulate_attention_chunks(isa, &cache.get_pages(), &queries, start..end, &mut prefix);
-                merge_attention_chunks(isa, sequence.shape, &[&prefix, &partials[end * partial_length..]], queries.sinks, &mut merged);
-                prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
+                prop_assert_eq!(&merge_partials(&[&prefix, &partials[end * partial_length..]]), &expected, "{}", isa);
             }
         }
     }
