@@ -1,7 +1,7 @@
 //! Row-major buffers, and parallel iteration over their rows.
 
 use crate::ComputePool;
-use layerpool_kernels::{OutputRows, SumRows};
+use layerpool_kernels::{OutputRows, SumLocks, SumRows};
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -90,11 +90,11 @@ impl Rows<'_, i64> {
     /// A kernel's destination, with one of `invalid_rows` for each row.
     ///
     /// # Safety
-    /// Nothing else accesses the elements that the kernel updates while the result is in use.
-    pub unsafe fn get_sums<'b>(&'b self, invalid_rows: &'b [AtomicBool]) -> SumRows<'b> {
+    /// Nothing else accesses the elements that the kernel updates while the result is in use, except under `locks`.
+    pub unsafe fn get_sums<'b>(&'b self, invalid_rows: &'b [AtomicBool], locks: Option<&'b SumLocks>) -> SumRows<'b> {
         assert_eq!(invalid_rows.len(), self.row_count);
         // SAFETY: these are the buffer's rows, and the caller guarantees exclusive access.
-        unsafe { SumRows::from_raw_parts(self.start, self.width, invalid_rows) }
+        unsafe { SumRows::from_raw_parts(self.start, self.width, invalid_rows, locks) }
     }
 }
 

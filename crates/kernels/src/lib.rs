@@ -48,7 +48,7 @@ pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{
-    GROUP_ROWS, MatrixShape, SumRows, TERM_LIMIT, TermOutput, TermTarget, add_matrix_terms, add_rounded_term,
+    GROUP_ROWS, MatrixShape, SumLocks, SumRows, TERM_LIMIT, TermOutput, TermTarget, add_matrix_terms, add_rounded_term,
     multiply_matrix,
 };
 pub use output::OutputRows;

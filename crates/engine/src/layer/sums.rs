@@ -7,12 +7,11 @@ use crate::pool::{Share, divide_range};
 use crate::product::{TaskSplit, round_group_limit};
 use crate::profile::MAX_BATCH_ROWS;
 use crate::rows::Rows;
-use crossbeam_utils::CachePadded;
 use layerpool_kernels::{
-    Isa, MatrixInput, MatrixShape, TermOutput, TermTarget, add_matrix_terms, add_rounded_term, compute_mean_magnitude,
+    Isa, MatrixInput, MatrixShape, SumLocks, TermOutput, TermTarget, add_matrix_terms, add_rounded_term,
+    compute_mean_magnitude,
 };
 use layerpool_model::ModelConfig;
-use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// A unit is this many powers of two below the residual's magnitude. Quantized matrices round their inputs to 8 bits,
@@ -30,13 +29,9 @@ const PADDING_COLUMNS: usize = 8;
 /// of every product.
 const MAX_PANEL_BYTES: usize = 8 << 20;
 
-/// A task that takes a lock reads up to this many weight bytes, as long as each thread's panel has tasks to steal.
-const LOCKED_TASK_BYTES: usize = 256 << 10;
+/// A task among several products reads up to this many weight bytes, as long as each thread's panel has tasks to steal.
+const MAX_TASK_BYTES: usize = 256 << 10;
 const MIN_PANEL_TASKS: usize = 6;
-
-/// Panels and their tasks that are this many apart share a lock.
-const LOCK_PANEL_COUNT: usize = 16;
-const LOCKS_PER_PANEL: usize = 64;
 
 /// The power of two to whose multiples the terms of a row are rounded. NaN unless `residual` is finite.
 ///
@@ -89,7 +84,7 @@ impl TermTasks {
     pub fn new(shape: &MatrixShape, input_row_count: usize, product_count: usize, thread_count: usize) -> Self {
         let mut split = TaskSplit::new(shape, input_row_count);
         if product_count > 1 {
-            let group_limit = (LOCKED_TASK_BYTES / shape.get_group_bytes())
+            let group_limit = (MAX_TASK_BYTES / shape.get_group_bytes())
                 .min(shape.get_group_count() / (MIN_PANEL_TASKS * thread_count));
             let group_limit = round_group_limit(group_limit, shape.count_concurrent_groups(input_row_count));
             split = TaskSplit::with_group_limit(shape.get_group_count(), group_limit);
@@ -100,18 +95,17 @@ impl TermTasks {
         Self { split, panel_count, product_count }
     }
 
-    /// The panel, the product and the task of `split`.
-    fn locate_task(&self, task_index: usize) -> (usize, usize, usize) {
+    /// The product and the task of `split`.
+    fn locate_task(&self, task_index: usize) -> (usize, usize) {
         let panel = ((task_index / self.product_count + 1) * self.panel_count - 1) / self.split.task_count;
         let tasks = divide_range(self.split.task_count, self.panel_count, panel);
         let index = task_index - tasks.start * self.product_count;
-        (panel, index / tasks.len(), tasks.start + index % tasks.len())
+        (index / tasks.len(), tasks.start + index % tasks.len())
     }
 
     /// The product and the group with which a thread starts.
     pub fn locate_share(&self, share: Share) -> Option<(usize, usize)> {
-        let (_, product, task) =
-            self.locate_task(share.select_tasks(self.product_count * self.split.task_count).next()?);
+        let (product, task) = self.locate_task(share.select_tasks(self.product_count * self.split.task_count).next()?);
         Some((product, self.split.get_groups(task).start))
     }
 }
@@ -175,15 +169,13 @@ impl<'a> BlockSums<'a> {
         get_product: impl Fn(usize) -> Option<TermProduct<'b>> + Sync,
     ) {
         let (isa, Self { values, row_targets, invalid_rows, .. }) = (pool.get_isa(), &*self);
-        let locks = (tasks.product_count > 1 && pool.get_thread_count() > 1)
-            .then_some([const { CachePadded::new([const { Mutex::new(()) }; LOCKS_PER_PANEL]) }; LOCK_PANEL_COUNT]);
+        let locks = (tasks.product_count > 1 && pool.get_thread_count() > 1).then(SumLocks::default);
         pool.run_tasks(tasks.product_count * tasks.split.task_count, &|task_index| {
-            let (panel, product, task) = tasks.locate_task(task_index);
+            let (product, task) = tasks.locate_task(task_index);
             let Some(TermProduct { shape, packed, input, targets }) = get_product(product) else { return };
             let targets = targets.unwrap_or(row_targets.as_slice());
-            let _guard = locks.as_ref().map(|locks| locks[panel % LOCK_PANEL_COUNT][task % LOCKS_PER_PANEL].lock());
-            // SAFETY: the sums are borrowed exclusively, and any other task with these groups needs the same lock.
-            let sums = unsafe { values.get_sums(&invalid_rows[..values.get_row_count()]) };
+            // SAFETY: the sums are borrowed exclusively, and only tasks of several products, which have `locks`, share groups.
+            let sums = unsafe { values.get_sums(&invalid_rows[..values.get_row_count()], locks.as_ref()) };
             let (groups, output) = (tasks.split.get_groups(task), TermOutput { sums, targets, term_columns });
             add_matrix_terms(isa, &shape, packed, groups, input, output);
         });
@@ -206,17 +198,16 @@ mod tests {
     use std::collections::BTreeSet;
 
     #[test]
-    fn tasks_cover_each_part_of_each_product_once_and_a_part_has_one_panel() {
+    fn tasks_cover_each_part_of_each_product_once() {
         for (row_count, product_count, thread_count) in [(32, 3, 8), (6144, 1, 5), (6144, 139, 1), (4000, 8, 7)] {
             let shape = MatrixShape::new(TensorType::Q8_0, row_count, 384).unwrap();
             let tasks = TermTasks::new(&shape, 30, product_count, thread_count);
             let part_count = tasks.split.task_count;
             let located = Vec::from_iter((0..product_count * part_count).map(|index| tasks.locate_task(index)));
             assert_eq!(
-                BTreeSet::from_iter(located.iter().map(|&(_, product, part)| (product, part))),
+                BTreeSet::from_iter(located.iter().copied()),
                 BTreeSet::from_iter((0..located.len()).map(|index| (index / part_count, index % part_count)))
             );
-            assert_eq!(BTreeSet::from_iter(located.iter().map(|&(panel, _, part)| (panel, part))).len(), part_count);
         }
     }
 }

@@ -19,7 +19,7 @@ use self::float::FloatKernel;
 use self::quantized::QuantizedKernel;
 pub(crate) use self::streams::STREAM_COUNT;
 use self::terms::TermProduct;
-pub use self::terms::{SumRows, TERM_LIMIT, TermOutput, TermTarget, add_rounded_term};
+pub use self::terms::{SumLocks, SumRows, TERM_LIMIT, TermOutput, TermTarget, add_rounded_term};
 use self::tiles::{Output, Product};
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;

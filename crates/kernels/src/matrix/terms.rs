@@ -11,12 +11,14 @@ use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytemuck::{Pod, Zeroable};
+use parking_lot::Mutex;
 
 use super::tiles::{Group, RowSums};
 use super::{GROUP_ROWS, MatrixShape, multiply_matrix};
 use crate::math::round_products;
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_for_writing};
 use crate::simd::{MAX_LANES, Simd, read_prefix, write_prefix};
+use crate::tiling::Aligned;
 use crate::{INPUT_BLOCK_COLUMNS, Isa, MatrixInput, OutputRows};
 
 /// A term of this magnitude makes its row invalid. A sum of 2^17 smaller ones cannot overflow.
@@ -38,11 +40,29 @@ pub struct TermTarget {
     pub scale: f32,
 }
 
+/// Groups that are this many apart share a lock.
+const LOCK_COUNT: usize = 256;
+
+/// The locks of sums that several threads update, one for each group of columns. A product holds one only while it
+/// adds, so that a fast thread can overtake a slow one in the same columns. See `journal/short-passes.md`.
+pub struct SumLocks(Aligned<[GroupLock; LOCK_COUNT]>);
+
+/// Few share a cache line, since threads have adjacent ranges of groups.
+#[repr(align(16))]
+struct GroupLock(Mutex<()>);
+
+impl Default for SumLocks {
+    fn default() -> Self {
+        Self(Aligned([const { GroupLock(Mutex::new(())) }; _]))
+    }
+}
+
 /// Rows of integer sums, with one column for each row of a matrix.
 pub struct SumRows<'a> {
     start: *mut i64,
     row_stride: usize,
     invalid_rows: &'a [AtomicBool],
+    locks: Option<&'a SumLocks>,
     borrow: PhantomData<&'a mut [i64]>,
 }
 
@@ -50,16 +70,27 @@ impl<'a> SumRows<'a> {
     /// `invalid_rows` has a flag for each row, which a term sets if it is NaN or reaches `TERM_LIMIT`.
     pub fn new(sums: &'a mut [i64], invalid_rows: &'a [AtomicBool]) -> Self {
         // SAFETY: `sums` is borrowed exclusively for `'a`, and has at least these rows.
-        unsafe { Self::from_raw_parts(sums.as_mut_ptr(), sums.len() / invalid_rows.len(), invalid_rows) }
+        unsafe { Self::from_raw_parts(sums.as_mut_ptr(), sums.len() / invalid_rows.len(), invalid_rows, None) }
     }
 
     /// Sums that other threads update at the same time.
     ///
     /// # Safety
     /// `start` has a row of `row_stride` elements for each of `invalid_rows`, in one allocation that outlives `'a`.
-    /// During `'a`, nothing else accesses the columns of the product's groups in the rows of its targets.
-    pub unsafe fn from_raw_parts(start: *mut i64, row_stride: usize, invalid_rows: &'a [AtomicBool]) -> Self {
-        Self { start, row_stride, invalid_rows, borrow: PhantomData }
+    /// During `'a`, nothing else accesses the columns of the product's groups in the rows of its targets, except for
+    /// other products with the same `locks`.
+    pub unsafe fn from_raw_parts(
+        start: *mut i64,
+        row_stride: usize,
+        invalid_rows: &'a [AtomicBool],
+        locks: Option<&'a SumLocks>,
+    ) -> Self {
+        Self { start, row_stride, invalid_rows, locks, borrow: PhantomData }
+    }
+
+    #[inline(always)]
+    fn get_lock(&self, group: &Group) -> Option<&'a Mutex<()>> {
+        self.locks.map(|SumLocks(Aligned(locks))| &locks[group.index % LOCK_COUNT].0)
     }
 
     #[inline(always)]
@@ -67,6 +98,7 @@ impl<'a> SumRows<'a> {
         self.start.wrapping_add(row as usize * self.row_stride + group.index * GROUP_ROWS)
     }
 
+    /// The caller holds the lock of `group`, if there is one.
     #[inline(always)]
     fn get_columns(&mut self, row: u32, group: &Group) -> &mut [i64] {
         assert!((row as usize) < self.invalid_rows.len(), "the sums have no row {row}");
@@ -163,6 +195,7 @@ impl<'a> TermProduct<'a> {
             #[inline(always)]
             move || {
                 let (bias, is_supported) = (self.term_count as i64 * FIELD_BIAS, self.term_count <= MAX_TERM_COUNT);
+                let _guard = self.output.sums.get_lock(group).map(Mutex::lock);
                 for (row, RowTerms { field_sums, field_union }) in (first_row..).zip(terms) {
                     let large_bits = simd.mask_words(read_prefix(field_union), u32::MAX << FIELD_BITS);
                     if !is_supported || bytemuck::bytes_of(&large_bits) != bytemuck::bytes_of(&S::Words::zeroed()) {
