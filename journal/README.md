@@ -21,6 +21,7 @@ the day; `docs/` has the current ones.
 - [Tuning whole layers](kernels-whole-layers.md)
 - [Matrix products of real-size layers](kernels-real-size.md)
 - [Sums of terms that any group computes with equal bits](exact-terms.md)
+- [Passes of a few rows on eight threads](short-passes.md)
 - [IQ1 to IQ3 and MXFP4](kernels-codebooks.md)
 - [Attention and the KV cache](kernels-attention.md)
 - [8-bit attention for distant positions](attention-precision.md)
