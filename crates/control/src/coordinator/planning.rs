@@ -469,8 +469,12 @@ impl Planning {
         let loses_slots = change.count_added_slots() < old_slot_count;
         let listed =
             Vec::from_iter(change.added.iter().filter_map(|layout| find_reserve_chain(reserve_chains, layout)));
-        let cold_timer =
-            if change.transfer_bytes > 0 || loses_slots { Timer::ColdGrace } else { Timer::ColdTakeoverGrace };
+        let has_experts_on_disk = change.added.iter().any(|layout| layout.sum_on_disk_bytes() > 0);
+        let cold_timer = if change.transfer_bytes > 0 || loses_slots || has_experts_on_disk {
+            Timer::ColdGrace
+        } else {
+            Timer::ColdTakeoverGrace
+        };
         let compute_chain_grace = |id: &ChainId| {
             let health = chain_monitor.get_health(id).filter(|health| health.refusals.is_empty())?;
             let (chain, status) = state.find_chain(id)?;

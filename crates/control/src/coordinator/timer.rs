@@ -120,7 +120,7 @@ define_timers! {
     LateFaultGrace = 5_000,
     /// A hop that fails between two responsive nodes is rarely transient, so no cost justifies a longer wait.
     MaxHopGrace = 10_000,
-    /// After a cold start, a repair that transfers shards or loses slots waits this long for a node that has not appeared.
+    /// After a cold start, a repair that transfers shards, loses slots or pages experts waits this long for a node that has not appeared.
     ColdGrace = 120_000,
     /// The same for any other repair.
     ColdTakeoverGrace = 20_000,

@@ -9,7 +9,7 @@ use std::{
     time::Instant,
 };
 
-/// Replaces the measurement, in bytes per second.
+/// Replaces the measurement, in bytes per second. With zero, the node keeps no experts on disk.
 const RATE_VARIABLE: &str = "LAYERPOOL_DISK_READ_RATE";
 
 /// The file has this fraction of the memory budget, within `FILE_BYTES`, since a small budget has small experts.
@@ -22,7 +22,7 @@ const ROUND_COUNT: usize = 3;
 /// The value of `NodeFacts::disk_read_bytes_per_second`. `None` if `directory` has no room for the test file. Blocks.
 pub fn measure_disk_rate(directory: &Path, budget_bytes: u64) -> Option<u64> {
     if let Some(rate) = std::env::var(RATE_VARIABLE).ok().and_then(|text| text.parse().ok()) {
-        return Some(rate);
+        return Some(rate).filter(|&rate| rate > 0);
     }
     let (path, file_bytes) =
         (directory.join("disk-speed.tmp"), (budget_bytes / BUDGET_DIVISOR).clamp(FILE_BYTES[0], FILE_BYTES[1]));

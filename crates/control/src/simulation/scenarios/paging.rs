@@ -58,6 +58,20 @@ fn machines_that_arrive_in_turn_never_page() {
 }
 
 #[test]
+fn machine_that_boots_late_after_a_power_cut_causes_no_paging() {
+    let mut world = start_mixture(1, &[3; 4]);
+    world.wait_until(20, World::has_all_slots);
+    world.run_seconds(60);
+    let ids = world.list_chain_ids();
+    world.kill_processes(0..4);
+    (0..3).for_each(|index| world.start_process(index));
+    world.assert_throughout(90, |world| world.list_chain_ids() == ids);
+    world.start_process(3);
+    world.wait_until(30, World::has_all_slots);
+    assert_eq!(world.list_chain_ids(), ids);
+}
+
+#[test]
 fn stream_continues_from_disk_after_any_loss_and_returns_to_memory_with_the_machine() {
     assert_seeds_pass(32, |seed| {
         let mut world = start_mixture(seed, &[3; 4]);

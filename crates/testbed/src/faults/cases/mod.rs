@@ -107,8 +107,10 @@ pub enum Case {
     CreatorLoss,
     /// All eight laptops leave, the creator among them
     LaptopsLeave,
-    /// A desktop dies with no laptop present
+    /// A desktop dies with no laptop present, and no disk may hold experts
     EveningFailure,
+    /// A workstation dies with no laptop present, and its streams continue with experts on disk
+    EveningTakeover,
     /// Two clusters with the same names, swapped addresses and crossed --peer options
     TwoClusters,
     /// Clients that disconnect free their slots within 2 s
@@ -173,7 +175,7 @@ impl Case {
             Self::IsolatedPair => Topology::Wireless,
             Self::FetchLargePacketLoss | Self::SlowFetch => Topology::Triple,
             Self::FullDiskFetch => Topology::Pair,
-            Self::LaptopsLeave | Self::EveningFailure | Self::Soak => Topology::Studio,
+            Self::LaptopsLeave | Self::EveningFailure | Self::EveningTakeover | Self::Soak => Topology::Studio,
         }
     }
 
@@ -195,10 +197,22 @@ impl Case {
     }
 
     /// Returns what the case measured.
+    /// Whether the case is about a loss that costs slots, which experts on disk would save.
+    fn needs_fewer_slots(self) -> bool {
+        matches!(
+            self,
+            Self::EveningFailure
+                | Self::RestartBesideSmallerStandby
+                | Self::WirelessStagesLeaveAtPeak
+                | Self::FaultsDuringRestoration
+        )
+    }
+
     pub async fn run_script(self, harness: &mut Harness, soak_duration: Duration) -> Result<String> {
         for node in &mut harness.cluster.nodes {
             node.extra_arguments
                 .extend(self.get_extra_session_count().map(|count| format!("--extra-sessions={count}")));
+            node.environment.extend(self.needs_fewer_slots().then(|| ("LAYERPOOL_DISK_READ_RATE".into(), "0".into())));
         }
         match self {
             Self::KilledStage => stage_failures::time_stream_moves(harness, FaultKind::Kill, 1.0).await,
@@ -245,6 +259,7 @@ impl Case {
             Self::CreatorLoss => outages::lose_creator(harness).await,
             Self::LaptopsLeave => outages::remove_laptops(harness).await,
             Self::EveningFailure => outages::lose_desktop_without_laptops(harness).await,
+            Self::EveningTakeover => takeovers::lose_workstation_without_laptops(harness).await,
             Self::TwoClusters => isolation::run_two_clusters(harness).await,
             Self::ClientDisconnects => clients::disconnect_clients(harness).await,
             Self::ClientStalls => clients::stall_client(harness).await,

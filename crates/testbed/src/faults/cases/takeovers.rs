@@ -156,6 +156,37 @@ pub async fn remove_wireless_stages(harness: &mut Harness, is_at_peak: bool) -> 
     harness.wait_until_recovered().await.map(|_| summary)
 }
 
+/// The other wired machines have no memory for the model, even with one slot.
+pub async fn lose_workstation_without_laptops(harness: &mut Harness) -> Result<String> {
+    let sum_on_disk_bytes = |status: &ClusterStatus| -> u64 {
+        status.list_serving_chains().flat_map(|chain| &chain.stages).map(|stage| stage.on_disk_bytes).sum()
+    };
+    harness.form_settled_cluster().await?;
+    let (wired, laptops) = split_wired_nodes(harness);
+    let is_workstation = |index: &usize| harness.get_host_name(*index).starts_with("workstation");
+    let target = wired.iter().copied().rfind(is_workstation).context("the case needs a workstation")?;
+    laptops.iter().for_each(|&index| harness.kill_node(index));
+    harness.wait_until_settled().await?;
+    harness.wait_until_covered().await?;
+    let (start_time, answers) =
+        (get_unix_time(), harness.repeat_answers(&harness.list_other_nodes(&[laptops, vec![target]].concat())));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let fault = harness.inject_fault(FaultKind::Kill, target, target).await?;
+    let status = harness.wait_until_replaced(&[target]).await?;
+    let on_disk_bytes = sum_on_disk_bytes(&status);
+    ensure!(
+        on_disk_bytes > 0 && status.count_serving_slots() == harness.get_session_count(),
+        "expected all slots with experts on disk: {}",
+        status.describe_state()
+    );
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    harness.undo_fault(fault).await?;
+    let is_resident = |status: &ClusterStatus| status.count_serving_slots() > 0 && sum_on_disk_bytes(status) == 0;
+    harness.cluster.wait_for_status("all experts are in memory", RECOVERY_TIMEOUT, is_resident).await?;
+    let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
+    harness.wait_until_recovered().await.map(|_| format!("{summary}, with {on_disk_bytes} bytes on disk"))
+}
+
 /// The last of four stages is killed, and returns while the other three run a standby with fewer slots.
 pub async fn restart_beside_smaller_standby(harness: &mut Harness) -> Result<String> {
     harness.form_settled_cluster().await?;
