@@ -109,6 +109,8 @@ the day; `docs/` has the current ones.
 - [The CPU time of an idle node](idle-cpu.md)
 - [Standby chains](standby-chains.md)
 - [The gap of a takeover](takeover-gap.md)
+- [Plans with experts on disk](paged-plans.md)
+- [Computing only the lost layers again](replayed-rows.md)
 - [Speed that is observed while serving](observed-speed.md)
 - [Chains on demand](chains-on-demand.md)
 - [One failure after another](churn.md)

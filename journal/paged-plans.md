@@ -21,7 +21,7 @@ Budgets of 14 GB, which hold two layers each, put 4.5 to 7.3 GB on disk and keep
 
 ## Standbys that were never ready
 
-The full-size run showed no ready standby in 28 minutes. These causes were found by reading the code, and each has a test. Their gains were not measured separately.
+The full-size run showed no ready standby in 28 minutes. These causes were inferred from the code. Their gains were not measured separately.
 
 - A slow stream stores one segment for each token, and listings were cut off below the segments of 40 streams. One missing segment makes the rest of its page useless. Listings now have only the changes.
 - A backup copied from one source at a time, and each copy waits for two disks and a round trip. Four now overlap within the same rate.
