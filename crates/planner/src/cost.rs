@@ -23,7 +23,7 @@ use std::{
 /// Chunks are sized and pipelined as in a chain of this length, since no server's cost may depend on the other stages.
 const TYPICAL_STAGE_COUNT: usize = 6;
 /// A fully loaded stage batches this multiple of its even part of the sessions, and at least `MIN_BATCH_ROW_COUNT`.
-const BATCH_SESSION_FACTOR: f64 = 1.3;
+const BATCH_SESSION_FACTOR: f64 = 1.5;
 const MIN_BATCH_ROW_COUNT: u32 = 3;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;

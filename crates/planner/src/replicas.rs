@@ -17,8 +17,10 @@ use std::{
 pub(crate) const MIN_REPLICA_SLOT_COUNT: u32 = 4;
 /// The share of nodes that replicas leave as spares, unless the sessions fit in no other way.
 pub(crate) const SPARE_PERCENT: usize = 15;
-/// More chains must be this much faster than fewer.
+/// Several chains must be this much faster than one.
 const MIN_REPLICA_GAIN: f64 = 1.05;
+/// Of several chains, fewer must be this much faster than more, since each failure then stops more sessions.
+const MIN_LONGER_CHAIN_GAIN: f64 = 1.06;
 /// A chain with groups must be this much faster than one without, since its prediction has larger errors: with all
 /// slots in use, and in the weighted geometric mean of that and a lone session.
 const MIN_LOADED_GROUP_GAIN: f64 = 1.08;
@@ -134,7 +136,7 @@ fn count_free_spares(hosts: &[Host], layouts: &[ChainLayout]) -> Option<usize> {
 /// of those gains from its part of the spares and from groups.
 fn search_replicas<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
     let mut best: Option<((bool, f64), Vec<ChainLayout>)> = None;
-    for chain_count in list_chain_counts(session_count).skip(1) {
+    for chain_count in Vec::from_iter(list_chain_counts(session_count).skip(1)).into_iter().rev() {
         let Some(layouts) = pack_replicas(context, hosts, session_count, chain_count) else { continue };
         let (free_count, sample) = (count_free_spares(hosts, &layouts), &layouts[layouts.len() / 2]);
         let offered_count = (free_count.unwrap_or(0) / layouts.len()).min(MAX_OFFERED_SPARE_COUNT);
@@ -143,7 +145,7 @@ fn search_replicas<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count:
         let gain = refine_chain(context, sample, &nodes, SAMPLE_STEP_BUDGET)
             .map_or(1.0, |refined| context.sum_throughput(&[refined]) / context.sum_throughput(from_ref(sample)));
         let value = (free_count.is_some(), gain * context.sum_throughput(&layouts));
-        if best.as_ref().is_none_or(|(best_value, _)| (value.0, value.1 / MIN_REPLICA_GAIN) > *best_value) {
+        if best.as_ref().is_none_or(|(best_value, _)| (value.0, value.1 / MIN_LONGER_CHAIN_GAIN) > *best_value) {
             best = Some((value, layouts));
         }
     }

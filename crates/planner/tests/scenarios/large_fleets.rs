@@ -43,7 +43,7 @@ fn replicas_share_the_free_machines_evenly() {
 /// The expected rates are those of `simulate-chain`, in `journal/large-fleets.md`.
 #[test]
 fn long_chains_are_not_predicted_to_form_large_batches() {
-    for (stage_count, expected) in [(3, 0.628), (6, 0.626), (12, 0.586)] {
+    for (stage_count, expected) in [(3, 0.658), (6, 0.630), (12, 0.619)] {
         let stages = (0..stage_count).map(|index| ForcedStage::new(format!("node-{index}"), 96 / stage_count));
         let forced_placement = Some(stages.collect());
         let workload = Workload { forced_placement, ..build_workload("studio", 5 * stage_count, 4096) };
