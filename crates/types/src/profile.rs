@@ -163,7 +163,7 @@ impl ModelProfile {
 
     /// The most decode rows in one batch of a chain with `session_count` sessions.
     pub fn get_max_decode_rows(&self, session_count: u32) -> u32 {
-        session_count.min(self.max_batch_rows / 8).max(1)
+        session_count.min(self.max_batch_rows / 4).max(1)
     }
 
     /// The rows of a usual prompt chunk. A mixture of experts spreads a chunk's rows over its experts, so it needs longer
@@ -185,7 +185,7 @@ impl ModelProfile {
 
     /// Leaves room for the decode rows beside a chunk.
     fn limit_chunk_rows(&self, row_count: u32, slot_count: u32) -> u32 {
-        let reserved_rows = self.get_max_decode_rows(slot_count).max(INTERLEAVED_ROWS as u32);
+        let reserved_rows = slot_count.min(self.max_batch_rows / 8).max(INTERLEAVED_ROWS as u32);
         row_count.min(self.max_batch_rows.saturating_sub(reserved_rows)).max(1)
     }
 }

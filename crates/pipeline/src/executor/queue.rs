@@ -272,7 +272,10 @@ impl JobQueue {
         let time_factor = decode_policy.map_or(0.0, |policy| policy.get_time_factor(decode_row_count));
         let decode_seconds = self.solo_pass_seconds * time_factor;
         if self.has_prompt_rows(batch) {
-            self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds);
+            // The credit of a mixture of experts is for its background batches alone.
+            if !self.limits.runs_prompts_in_background {
+                self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds);
+            }
         } else {
             let row_seconds = elapsed.as_secs_f32() / time_factor;
             self.solo_pass_seconds += 0.05 * (row_seconds - self.solo_pass_seconds);

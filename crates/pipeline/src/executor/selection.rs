@@ -2,7 +2,8 @@
 //! Speculative jobs follow, the most probable first. Unless they are nearly certain, they run only while no other job waits.
 //!
 //! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
-//! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background.
+//! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background,
+//! unless a decode batch is large enough to read most experts.
 //! See `journal/batching.md` and `journal/background-prefill.md`.
 
 use super::queue::{Job, JobQueue, JobState};
@@ -36,12 +37,17 @@ const MIN_SHARING_PROBABILITY: f32 = 0.9;
 const MAX_JOINED_LENGTH_RATIO: u32 = 2;
 const MIN_JOINED_ROWS: u32 = 32;
 
+/// A decode batch that selects each expert this often on average reads 87% of them.
+const SHARING_ROWS_PER_EXPERT: u32 = 2;
+
 /// The most rows of each kind in one batch. Draft rows after a work's first row count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
     pub prompt_rows: u32,
     pub decode_rows: u32,
     pub runs_prompts_in_background: bool,
+    /// Chunks join a decode batch of this many jobs instead of running in the background.
+    pub min_sharing_job_count: u32,
     pub thread_count: usize,
 }
 
@@ -51,6 +57,7 @@ impl BatchLimits {
             prompt_rows: profile.get_max_prompt_rows(chain.slot_count),
             decode_rows: profile.get_max_decode_rows(chain.get_max_session_count()),
             runs_prompts_in_background: profile.expert_count > 0,
+            min_sharing_job_count: SHARING_ROWS_PER_EXPERT * profile.expert_count / profile.active_expert_count.max(1),
             thread_count,
         }
     }
@@ -138,7 +145,8 @@ impl JobQueue {
             let is_eligible = |job: &Job| self.is_probable_decode(job) || admits_prompts && !job.work.is_decode();
             return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
-        if let Some(mut batch) = self.gather_background_batch(capacity.background_rows) {
+        let joinable_rows = self.count_joinable_rows(capacity.foreground_rows);
+        if let Some(mut batch) = self.gather_background_batch(joinable_rows + 1, capacity.background_rows) {
             self.add_queued_chunks(&mut batch, capacity.background_rows);
             self.add_blocked_jobs(&mut batch, capacity.background_rows);
             for (slot, index) in self.locate_jobs(&batch) {
@@ -150,17 +158,20 @@ impl JobQueue {
         if admits_prompts && !self.background_batches.is_empty() {
             return Some(Step::ContinueBackground);
         }
-        self.gather_batch(capacity.foreground_rows, |job| self.is_probable_decode(job)).map(Step::RunBatch)
+        let can_join =
+            |job: &Job| !job.work.is_decode() && job.state == JobState::Ready && job.work.row_count <= joinable_rows;
+        let is_eligible = |job: &Job| self.is_probable_decode(job) || can_join(job);
+        self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch)
     }
 
     /// A running batch is suspended only for prompts that precede all of its own.
-    fn gather_background_batch(&self, max_rows: u32) -> Option<Batch> {
+    fn gather_background_batch(&self, min_chunk_rows: u32, max_rows: u32) -> Option<Batch> {
         let running_segments = self.background_batches.iter().flat_map(|batch| self.list_segments(batch));
         let running_jobs = running_segments.map(|(slot, indexes)| &self.slots[slot][indexes.start]);
         let running_priority = running_jobs.filter(|job| !job.work.is_decode()).map(|job| self.get_priority(job)).min();
         let is_eligible = |job: &Job| {
             !job.work.is_decode()
-                && job.work.row_count <= max_rows
+                && (min_chunk_rows..=max_rows).contains(&job.work.row_count)
                 && running_priority.is_none_or(|priority| self.get_priority(job) < priority)
         };
         let jobs = self.list_front_jobs().map(|(_, job)| job).filter(|job| is_eligible(job));

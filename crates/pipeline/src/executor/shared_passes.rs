@@ -1,7 +1,9 @@
 //! Jobs that would wait for a background chunk join its pass instead, and share its reads of the experts: speculative jobs,
-//! and on a slow or contended stage the next chunks of its prompt. See `journal/loaded-chains.md` and `journal/slow-stages.md`.
+//! and on a slow or contended stage the next chunks of its prompt. Chunks in turn join large decode batches.
+//! See `journal/loaded-chains.md`, `journal/slow-stages.md` and `journal/overload.md`.
 
 use super::{Batch, Job, JobQueue};
+use crate::ring::frame::WorkKind;
 
 /// The time that a joining row adds, as a fraction of its own pass. A less probable row wastes more than it saves.
 const JOINED_ROW_COST: f32 = 0.35;
@@ -16,6 +18,20 @@ const MIN_COMPETING_PROMPT_COUNT: usize = 3;
 const MAX_MERGED_FRACTION: f32 = 0.25;
 
 impl JobQueue {
+    /// The prompt rows that fit beside the next decode batch in `max_rows`. Zero unless that batch reads most experts.
+    pub(super) fn count_joinable_rows(&self, max_rows: u32) -> u32 {
+        let (mut job_count, mut row_limit, mut total_rows, mut max_job_rows) = (0, 0, 0, 0);
+        for (_, Job { work, .. }) in self.list_front_jobs().filter(|(_, job)| self.is_probable_decode(job)) {
+            let WorkKind::Decode { policy, .. } = work.kind else { continue };
+            (job_count, row_limit) = (job_count + 1, self.get_row_limit(policy).max(row_limit));
+            (total_rows, max_job_rows) = (total_rows + work.row_count, work.row_count.max(max_job_rows));
+        }
+        let job_count = row_limit.min(self.limits.decode_rows).min(job_count);
+        // In a group, all members would have to wait for the chunk.
+        let is_sharing = job_count >= self.limits.min_sharing_job_count.max(1) && self.group.is_none();
+        if is_sharing { max_rows.saturating_sub(total_rows.min(job_count * max_job_rows)) } else { 0 }
+    }
+
     /// A stage that keeps up would only delay the first chunk, which the next stage could already compute.
     pub(super) fn add_queued_chunks(&self, batch: &mut Batch, max_rows: u32) {
         let is_slow = self.mean_stage_seconds > 0.0

@@ -6,8 +6,13 @@ use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
 use crate::ring::frame::{BatchPolicy, Timing, Verdict, Work, WorkId, WorkKind};
 use std::time::{Duration, Instant};
 
-const EXPERTS: BatchLimits =
-    BatchLimits { prompt_rows: 100, decode_rows: 4, runs_prompts_in_background: true, thread_count: 1 };
+const EXPERTS: BatchLimits = BatchLimits {
+    prompt_rows: 100,
+    decode_rows: 4,
+    runs_prompts_in_background: true,
+    min_sharing_job_count: 3,
+    thread_count: 1,
+};
 const DENSE: BatchLimits = BatchLimits { runs_prompts_in_background: false, ..EXPERTS };
 const CAPACITY: RowCapacity = RowCapacity { foreground_rows: 132, background_rows: 132 };
 const LAYER_TIME: Duration = Duration::from_millis(10);
@@ -176,6 +181,21 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
     stage.push_decode_rows(&[1, 2], 1);
     let expected = [(0, vec![1]), (1, vec![1]), (0, vec![2, 0]), (1, vec![2]), (1, vec![0])];
     assert_eq!(stage.run_foreground_batches(), expected);
+}
+
+#[test]
+fn a_chunk_joins_a_decode_batch_that_reads_most_experts_if_it_fits() {
+    let select_step = |decode_slots: &[usize], row_limit, foreground_rows| {
+        let mut stage = TestStage::new(1, EXPERTS);
+        stage.push_chunk(0, 100, 0);
+        stage.push_decode_rows(decode_slots, row_limit);
+        stage.queue.select_step(RowCapacity { foreground_rows, ..CAPACITY }).unwrap()
+    };
+    let expected = Step::RunBatch(Batch { layer: 0, block_index: 0, slots: vec![1, 2, 3, 0] });
+    assert_eq!(select_step(&[1, 2, 3], 4, 103), expected);
+    assert_eq!(select_step(&[1, 2, 3], 4, 102), create_start_step(&[0]));
+    assert_eq!(select_step(&[1, 2, 3], 2, 103), create_start_step(&[0]));
+    assert_eq!(select_step(&[1, 2], 4, 103), create_start_step(&[0]));
 }
 
 #[test]

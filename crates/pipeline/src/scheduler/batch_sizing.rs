@@ -14,6 +14,8 @@ use std::time::Duration;
 const SAMPLE_WEIGHT: f32 = 0.02;
 /// Damps the regression while all drafts have about the same length.
 const MIN_DRAFT_VARIANCE: f32 = 0.1;
+/// Larger batches are formed only if each group gets one. The estimated cycle is nearly flat there, but idle stages are not free.
+const MAX_UNEVEN_BATCH_ROWS: u32 = 64;
 
 /// The time of a decode batch in bytes of memory traffic, over all layers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,6 +74,11 @@ pub struct RingTimes {
     squared_draft_rows: f32,
     transit_times_draft_rows: f32,
     step_count: u32,
+}
+
+/// The upper bound of `BatchPolicy::row_limit`.
+pub fn count_max_batch_rows(running_count: usize, group_count: usize) -> u32 {
+    MAX_UNEVEN_BATCH_ROWS.max(running_count.div_ceil(group_count) as u32)
 }
 
 impl RingTimes {

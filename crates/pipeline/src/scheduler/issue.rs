@@ -6,6 +6,7 @@
 
 use super::{
     Output, Scheduler,
+    batch_sizing::count_max_batch_rows,
     chunking::choose_chunk_rows,
     drafting::{Draft, DraftCosts},
     prefix_cache::PAGE_LENGTH,
@@ -242,8 +243,11 @@ impl Scheduler {
         let prompt_load = (self.count_running() as u32).saturating_sub(count + IDLE_TIME_PROMPT_COUNT).min(count / 2);
         let mean_position = position_sum as f32 / count as f32;
         let policy = self.ring_times.select_policy(self.config.decode_cost, count + prompt_load, mean_position);
-        let policy =
-            BatchPolicy { stage_seconds: self.ring_times.estimate_stage_seconds(self.config.group_count), ..policy };
+        let policy = BatchPolicy {
+            row_limit: policy.row_limit.min(count_max_batch_rows(self.count_running(), self.config.group_count)),
+            stage_seconds: self.ring_times.estimate_stage_seconds(self.config.group_count),
+            ..policy
+        };
         let costs = self.ring_times.estimate_draft_costs(policy, count, self.estimate_contention());
         // These drafters have rows for every step, which would lengthen every gap of the other sessions.
         let delays_others = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);

@@ -6,7 +6,7 @@
 use super::{Scheduler, session::Session};
 
 /// A long prompt counts as one row shorter for each this many rows that others have issued since its admission.
-const OVERTAKING_ROWS_PER_ROW: u32 = 4;
+const OVERTAKING_ROWS_PER_ROW: u32 = 2;
 /// The next long prompt issues a chunk once short ones have issued the rows of this many.
 const MAX_OVERTAKING_CHUNK_COUNT: u32 = 2;
 
