@@ -9,6 +9,7 @@ the day; `docs/` has the current ones.
 - [The baseline](baseline.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Groups on separate machines](groups-measured.md)
+- [Why a stage in a long chain is slower than its machine](idle-stages.md)
 - [How the members of a group work together](group-execution.md)
 - [What an independent check of the finished code found](independent-check.md)
 - [Changed tests of the fixes after aaf55d4e, and their second readers](changed-tests.md)
@@ -126,6 +127,7 @@ the day; `docs/` has the current ones.
 - [Link probing](link-probing.md)
 - [1,000 nodes, and what would break at 10,000](scale.md)
 - [Runs from 14 to 10,000 nodes](scale-runs.md)
+- [Replicas with real-size layers on 100 machines](real-size-replicas.md)
 - [Power losses and a mass death at 1,000 nodes](thousand-nodes.md)
 
 ## Users
