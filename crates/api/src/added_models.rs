@@ -9,7 +9,10 @@ use std::{fmt, sync::Arc};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AddedModelStatus {
     pub name: String,
+    /// Also true for a reranker.
     pub is_embedding_model: bool,
+    #[serde(default)]
+    pub is_reranker: bool,
     /// `waiting`, `loading` or `serving`.
     pub state: ClusterState,
     pub weight_bytes: u64,
@@ -33,7 +36,11 @@ pub struct AddedModelStatus {
 
 impl fmt::Display for AddedModelStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = if self.is_embedding_model { "embeddings" } else { "chat" };
+        let kind = match (self.is_embedding_model, self.is_reranker) {
+            (_, true) => "reranking",
+            (true, false) => "embeddings",
+            (false, false) => "chat",
+        };
         write!(
             formatter,
             "{} ({kind}, {}, {} tokens): ",
@@ -49,28 +56,28 @@ impl fmt::Display for AddedModelStatus {
     }
 }
 
-/// An unknown `name` selects the default model, or for embeddings the one that was added first.
+/// An unknown `name` selects the default model, or else the first encoder that was added for `use_case`.
 pub(crate) async fn select_model(
     backend: &dyn Backend,
     name: ModelNameHash,
     use_case: ModelUse,
 ) -> Result<Arc<ServedModel>, ApiError> {
+    let kind = if use_case == ModelUse::Reranking { "reranking" } else { "embedding" };
     let model = match (backend.find_added_model(name, use_case).await, use_case) {
         (Some(model), _) => model,
         (None, ModelUse::Generation) => backend.wait_for_model().await,
-        (None, ModelUse::Embedding) => {
-            let message = "no embedding model is served; add one with `layerpool model add SOURCE`";
+        (None, _) => {
+            let message = format!("no {kind} model is served; add one with `layerpool model add SOURCE`");
             return Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message));
         }
     };
     let model = model.map_err(GenerationError::Unavailable)?;
-    match (use_case, &model.embedding) {
-        (ModelUse::Generation, Some(_)) => {
-            Err(ApiError::from_parameter("model", format!("{} computes only embeddings", model.name)))
-        }
-        (ModelUse::Embedding, None) => {
-            Err(ApiError::from_parameter("model", format!("{} is not an embedding model", model.name)))
-        }
-        _ => Ok(model),
-    }
+    let reason = match (use_case, model.use_case) {
+        _ if use_case == model.use_case => return Ok(model),
+        (_, ModelUse::Embedding) => "computes only embeddings",
+        (_, ModelUse::Reranking) => "only reranks documents, at /v1/rerank",
+        (ModelUse::Reranking, _) => "is not a reranking model",
+        _ => "is not an embedding model",
+    };
+    Err(ApiError::from_parameter("model", format!("{} {reason}", model.name)))
 }

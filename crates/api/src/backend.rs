@@ -9,8 +9,8 @@ use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
 use layerpool_types::{
-    ChainId, ContentHash, DeploymentId, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey,
-    ModelNameHash, ResolvedName, SamplingParameters,
+    ChainId, ContentHash, DeploymentId, EncoderRequest, EncoderSequence, GenerationError, GenerationEvent,
+    GenerationRequest, ModelBinding, ModelKey, ModelNameHash, ResolvedName, SamplingParameters,
 };
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -31,7 +31,7 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// The added model `name`, or else for embeddings the first such model. The error explains why it takes no request.
+    /// The added model `name`, or else the first encoder for the use case. The error explains why it takes no request.
     async fn find_added_model(
         &self,
         _name: ModelNameHash,
@@ -40,12 +40,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
-    /// One vector for each of `sequences`, from the embedding model of `name`.
+    /// One vector for each of `sequences`, from an embedding model. A reranker's has one value, the logit.
     async fn compute_embeddings(
         &self,
-        _name: ResolvedName,
-        _user_key: u64,
-        _sequences: &[Vec<u32>],
+        _request: EncoderRequest,
+        _sequences: &[EncoderSequence],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         Err(GenerationError::Invalid("only a cluster serves embedding models".into()))
     }
@@ -105,7 +104,8 @@ pub struct ServedModel {
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
-    /// For an embedding model: its tokenizer, the prompt that precedes each text, and the length of its vectors.
+    pub(crate) use_case: ModelUse,
+    /// For an embedding model or a reranker: its tokenizer, the prompt that precedes each text, and the length of its vectors.
     pub(crate) embedding: Option<(WordPieceTokenizer, String, usize)>,
     pub(crate) vision: Option<VisionConfig>,
     /// The error explains why chat requests are refused; raw completions still work.
@@ -129,6 +129,11 @@ impl ServedModel {
         let settings = &metadata.embedding_settings;
         let vector_length = settings.truncated_length.unwrap_or(config.hidden_size);
         Ok(Self {
+            use_case: match config.text_encoder {
+                Some(encoder) if encoder.is_reranker => ModelUse::Reranking,
+                Some(_) => ModelUse::Embedding,
+                None => ModelUse::Generation,
+            },
             embedding: word_piece.transpose()?.map(|tokenizer| (tokenizer, settings.prompt.clone(), vector_length)),
             hash,
             name: metadata.header.name.clone(),

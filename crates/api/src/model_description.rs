@@ -20,7 +20,9 @@ pub struct ModelDescription {
     max_input_tokens: u32,
     pub context_length: u32,
     is_default: bool,
+    /// Also true for a reranker.
     pub is_embedding_model: bool,
+    pub is_reranker: bool,
     pub(crate) supports_images: bool,
     /// Both are null if the model's files do not show it.
     pub(crate) supports_thinking: Option<bool>,
@@ -88,6 +90,7 @@ impl ServedModel {
             context_length: self.context_tokens,
             is_default: !self.is_added,
             is_embedding_model: self.embedding.is_some(),
+            is_reranker: self.use_case == crate::ModelUse::Reranking,
             supports_images: self.vision.is_some(),
             supports_thinking: self.template.as_ref().map_or(Some(false), ChatTemplate::supports_thinking),
             thinks_by_default: self.template.as_ref().map_or(Some(false), ChatTemplate::thinks_by_default),

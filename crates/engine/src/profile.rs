@@ -136,6 +136,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
             head_arena_bytes + sampler::count_workspace_bytes(config.vocabulary_size),
         ),
         tokenizer_bytes: count_budgeted_bytes(TOKENIZER_BYTES_PER_METADATA_BYTE * header.metadata_bytes),
+        is_reranker: false,
         grammar_worker_bytes: count_budgeted_bytes(count_grammar_worker_bytes(config.vocabulary_size)),
         context_limit: config.context_limit,
     };

@@ -37,6 +37,9 @@ pub struct TextEncoderConfig {
     /// The leading tokens that pooling skips, which are the first boundary token and those of the prompt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unpooled_token_count: Option<usize>,
+    /// A cross-encoder. Its result is one logit for a pair of texts: `classifier(tanh(pooler.dense(first row)))`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reranker: bool,
 }
 
 /// What sentence-transformers does around an embedding model.

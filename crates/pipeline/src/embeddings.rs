@@ -11,7 +11,7 @@ use crate::{
 };
 use layerpool_engine::TextEncoder;
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, GenerationError, ResolvedName};
+use layerpool_types::{ChainId, EncoderRequest, EncoderSequence, GenerationError};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -95,9 +95,9 @@ impl EmbeddingHost {
     /// Each message is an `Option`. `None` is a heartbeat during the upload, and no vectors are one during a computation.
     async fn serve_request(self: Arc<Self>, connection: Connection) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(connection);
-        let (chain, name, user_key, sequences): (ChainId, ResolvedName, u64, Vec<Vec<u32>>) =
+        let (chain, request, sequences): (ChainId, EncoderRequest, Vec<EncoderSequence>) =
             run_with_heartbeats(&mut writer, None::<Vectors>, read_while_active(&mut reader, OUTAGE_TIMEOUT)).await??;
-        if !self.name_resolver.has_same_encoder(name) {
+        if !self.name_resolver.has_same_encoder(request.name) {
             return Err(io::Error::other("the name selects another model in this node's state"));
         }
         let request_guard = self.find_encoder(chain)?.requests.subscribe();
@@ -109,7 +109,8 @@ impl EmbeddingHost {
             let loaded = self.find_encoder(chain)?;
             let (sequence_count, pass) =
                 (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
-            let computation = self.compute.run_encoder_pass(pass, user_key, loaded.reservation.clone());
+            let computation =
+                self.compute.run_encoder_pass(pass, (request.user_key, request.is_flex), loaded.reservation.clone());
             let values =
                 run_with_heartbeats(&mut writer, Some(Vectors::new()), self.compute.run_unless_stalled(computation))
                     .await??;
@@ -126,20 +127,19 @@ impl EmbeddingHost {
 pub async fn fetch_embeddings(
     transport: &Transport,
     mut tables: watch::Receiver<RoutingTable>,
-    name: ResolvedName,
-    user_key: u64,
-    sequences: &[Vec<u32>],
+    request: EncoderRequest,
+    sequences: &[EncoderSequence],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
+    let model = request.name.binding.key.hash;
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
     let (mut chain_awaited_at, mut has_found_route) = (progress_time, false);
     loop {
-        let route =
-            tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == name.binding.key.hash);
+        let route = tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == model);
         let fetch_missing = async {
             let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
             let connection = transport.connect_to_node(route.first_node, Service::Embeddings);
             let (mut reader, mut writer) = tokio::io::split(limit_time(SILENCE_TIMEOUT, connection).await?);
-            let message = (route.chain, name, user_key, &sequences[vectors.len()..]);
+            let message = (route.chain, request, &sequences[vectors.len()..]);
             let read_vectors = async {
                 while vectors.len() < sequences.len() {
                     if let Some(part) = read_while_active::<Option<Vectors>>(&mut reader, SILENCE_TIMEOUT).await? {
@@ -153,7 +153,7 @@ pub async fn fetch_embeddings(
             io::Result::Ok(())
         };
         let Err(error) = fetch_missing.await else { return Ok(vectors) };
-        let (table, model) = (tables.borrow().clone(), name.binding.key.hash);
+        let table = tables.borrow().clone();
         if table.loading_models.iter().any(|key| key.hash == model) {
             chain_awaited_at = Instant::now();
         }
@@ -175,8 +175,18 @@ mod tests {
     use super::*;
     use crate::Route;
     use layerpool_transport::testing::create_loopback_cluster;
-    use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash, NodeId};
+    use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash, NodeId, ResolvedName};
     use tokio::io::AsyncWriteExt;
+
+    async fn fetch_vector(
+        transport: &Transport,
+        table: &watch::Sender<RoutingTable>,
+        name: ResolvedName,
+    ) -> Result<Vectors, GenerationError> {
+        let sequences = [EncoderSequence { tokens: vec![1], second_text_index: None }];
+        fetch_embeddings(transport, table.subscribe(), EncoderRequest { name, user_key: 0, is_flex: false }, &sequences)
+            .await
+    }
 
     #[tokio::test]
     async fn request_without_a_chain_waits_as_long_as_one_for_generation() {
@@ -190,7 +200,7 @@ mod tests {
         for (loading_models, expected) in [(vec![], UNAVAILABLE_TIMEOUT), (vec![key], LOADING_TIMEOUT)] {
             let (table, start_time) =
                 (watch::Sender::new(RoutingTable { loading_models, ..RoutingTable::default() }), Instant::now());
-            fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
+            fetch_vector(&transports[0], &table, name).await.unwrap_err();
             assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
         }
     }
@@ -209,7 +219,7 @@ mod tests {
         };
         tokio::time::pause();
         let start_time = Instant::now();
-        fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
+        fetch_vector(&transports[0], &table, name).await.unwrap_err();
         let duration = start_time.elapsed();
         assert!(
             duration <= UNAVAILABLE_TIMEOUT + SILENCE_TIMEOUT,
@@ -237,9 +247,7 @@ mod tests {
             }
             connection
         };
-        let sequences = [vec![1]];
-        let (result, _) =
-            tokio::join!(fetch_embeddings(&transports[0], table.subscribe(), name, 0, &sequences), send_slowly);
+        let (result, _) = tokio::join!(fetch_vector(&transports[0], &table, name), send_slowly);
         assert_eq!(result, Ok(expected));
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::error::Result;
 use crate::{TokenKind, TokenMatcher, Vocabulary};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use unicode_categories::UnicodeCategories;
 use unicode_normalization_alignments::UnicodeNormalization;
@@ -40,6 +40,7 @@ pub struct WordPieceTokenizer {
     options: WordPieceOptions,
     /// The pieces that start a word, and those that continue one.
     pieces: [FxHashMap<Box<[u8]>, u32>; 2],
+    continuation_ids: FxHashSet<u32>,
     control_tokens: TokenMatcher,
 }
 
@@ -50,7 +51,17 @@ impl WordPieceTokenizer {
             let continuation = tokens.get_bytes(id).strip_prefix(CONTINUATION_PREFIX.as_bytes());
             pieces[usize::from(continuation.is_some())].insert(continuation.unwrap_or(tokens.get_bytes(id)).into(), id);
         }
-        Ok(Self { options, pieces, control_tokens: TokenMatcher::new(tokens, TokenKind::Control)? })
+        let continuation_ids = pieces[1].values().copied().collect();
+        Ok(Self { options, pieces, continuation_ids, control_tokens: TokenMatcher::new(tokens, TokenKind::Control)? })
+    }
+
+    pub fn is_word_start(&self, id: u32) -> bool {
+        !self.continuation_ids.contains(&id)
+    }
+
+    /// The tokens that `encode_text` puts first and last.
+    pub fn get_boundary_tokens(&self) -> [u32; 2] {
+        self.options.boundary_tokens
     }
 
     /// As in Transformers, the text of a special token becomes that token.

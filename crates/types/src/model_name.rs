@@ -17,6 +17,11 @@ impl ModelNameHash {
 pub enum ModelUse {
     Generation,
     Embedding,
+    Reranking,
+}
+
+impl ModelUse {
+    pub const ALL: [Self; 3] = [Self::Generation, Self::Embedding, Self::Reranking];
 }
 
 /// What a request is tokenized and validated for. Only a chain with the same key may admit it.

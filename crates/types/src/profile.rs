@@ -111,9 +111,19 @@ pub struct ModelProfile {
     /// One grammar worker, which the stage that holds the head needs for constrained sampling.
     pub grammar_worker_bytes: u64,
     pub context_limit: u32,
+    #[serde(default)]
+    pub is_reranker: bool,
 }
 
 impl ModelProfile {
+    pub fn get_use(&self) -> crate::ModelUse {
+        match self.layers[..] {
+            [] if self.is_reranker => crate::ModelUse::Reranking,
+            [] => crate::ModelUse::Embedding,
+            _ => crate::ModelUse::Generation,
+        }
+    }
+
     /// Whether sessions have state, and can therefore continue only from a snapshot.
     pub fn has_state(&self) -> bool {
         self.layers.iter().any(|layer| layer.state_bytes > 0)

@@ -1,4 +1,4 @@
-"""`/v1/embeddings` with the real weights of all-MiniLM-L6-v2."""
+"""`/v1/embeddings` and `/v1/rerank` with the real weights of two MiniLM models."""
 
 import array
 import contextlib
@@ -10,18 +10,23 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import llama_index.core
 import ollama
 import openai
 import pytest
 from huggingface_hub import snapshot_download
+from langchain_openai import OpenAIEmbeddings
 from llama_index.core import SimpleDirectoryReader, VectorStoreIndex
 from llama_index.core.node_parser import TokenTextSplitter
 from llama_index.embeddings.openai import OpenAIEmbedding
 from llama_index.llms.openai import OpenAI
 from local_cluster import LocalCluster, wait_until
+from test_batches import create_batch, encode_line, read_results, wait_for_batch
 
 NAME = "sentence-transformers/all-MiniLM-L6-v2"
+RERANKER_NAME = "cross-encoder/ms-marco-MiniLM-L6-v2"
 # From sentence-transformers.
 SENTENCE, FIRST_VALUES = "This is an example sentence", [0.06765688, 0.06349587, 0.04871306]
 TEXTS = [SENTENCE, "", "Crème brûlée, 東京 and ☃", "oak " * 254, *(f"Item {index} " * index for index in range(60))]
@@ -37,6 +42,16 @@ def node(tmp_path_factory):
         chat_model = download_model("HuggingFaceTB/SmolLM2-135M-Instruct")
         [node] = cluster.start_nodes(["800MB"], "--model", chat_model, "--context", 2048, "--sessions", 1)
         node.run_command("model", "add", download_model(NAME))
+        yield node
+
+
+@pytest.fixture(scope="module")
+def reranking_node(tmp_path_factory):
+    """Its first encoder is the reranker."""
+    with LocalCluster(tmp_path_factory.mktemp("reranking")) as cluster:
+        [node] = cluster.start_nodes(["600MB"], "--model", "synthetic:micro", "--context", 128, "--sessions", 1)
+        for name in (RERANKER_NAME, NAME):
+            node.run_command("model", "add", download_model(name))
         yield node
 
 
@@ -99,9 +114,14 @@ def test_vector_does_not_depend_on_the_batch_or_the_format(node):
 @pytest.mark.parametrize(
     ("options", "parameter", "reason"),
     [
-        ({"input": ["a", "oak " * 255]}, "input[1]", "it has 257 tokens, and the maximum context length"),
+        (
+            {"input": ["a", "oak " * 255], "extra_body": {"truncate": False}},
+            "input[1]",
+            "it has 257 tokens, and the maximum context length",
+        ),
         ({"input": []}, "input", "1 to 2048 strings"),
-        ({"input": [[1, 2]]}, "input", "no token ids"),
+        ({"input": [[1, 2], [101, 7592, 102]]}, "input[1]", "cl100k_base"),
+        ({"input": "a", "extra_body": {"truncate_prompt_tokens": 257}}, "truncate_prompt_tokens", "5 to 256"),
         ({"input": "a", "dimensions": 64}, "dimensions", "384"),
     ],
 )
@@ -109,6 +129,96 @@ def test_bad_request_is_refused(node, options, parameter, reason):
     with pytest.raises(openai.BadRequestError, match=reason) as error:
         node.openai.embeddings.create(model=NAME, **options)
     assert error.value.param == parameter
+
+
+def test_long_text_gets_the_mean_of_its_windows(node):
+    halves = ["Water the tomatoes every morning. " * 40, "The office cat sleeps here. " * 40]
+    whole, *parts = embed_texts(node, ["".join(halves), *halves])
+    sums = [first + second for first, second in zip(*parts, strict=True)]
+    assert list(whole) == pytest.approx([value / math.hypot(*sums) for value in sums], abs=1e-6)
+
+
+def test_text_is_truncated_on_request(node):
+    for options, word_count in [
+        ({"truncate": True}, 254),
+        ({"truncate_prompt_tokens": -1}, 254),
+        ({"truncate_prompt_tokens": 12}, 10),
+    ]:
+        text = "oak " * word_count
+        assert embed_texts(node, [text + "lamp " * 300], extra_body=options) == embed_texts(node, [text])
+
+
+def test_langchain_sends_token_ids_by_default(node, monkeypatch):
+    # This copy of the vocabulary saves a download.
+    monkeypatch.setenv("TIKTOKEN_CACHE_DIR", str(Path(llama_index.core.__file__).parent / "_static/tiktoken_cache"))
+    embeddings = OpenAIEmbeddings(base_url=f"{node.url}/v1", api_key="unused", max_retries=0)
+    texts = [*TEXTS[:8], "lamp " * 600]
+    assert [array.array("f", each) for each in embeddings.embed_documents(texts)] == embed_texts(node, texts)
+    # OpenAI's limit is 300,000 ids. Each of these words is one unknown token here.
+    assert len(embeddings.embed_documents(["☃" * 3000] * 50)) == 50
+
+
+def rerank_documents(node, query, documents, **options):
+    body = {"model": "reranker", "query": query, "documents": documents} | options
+    return node.openai.post("/rerank", body=body, cast_to=object)["results"]
+
+
+def compute_logits(node, query, documents, **options):
+    results = rerank_documents(node, query, documents, raw_scores=True, **options)
+    return [result["relevance_score"] for result in sorted(results, key=lambda result: result["index"])]
+
+
+def test_scores_are_those_of_transformers(reranking_node):
+    query, answer = "How many people live in Berlin?", "Berlin had a population of 3,520,031 registered inhabitants"
+    documents = [
+        "Berlin is well known for its museums.",
+        f"{answer} in an area of 891.82 square kilometers.",
+        "",
+        "Crème brûlée, 東京 and [SEP] ☃",
+    ]
+    expected = [-4.320077, 8.607141, -9.262410, -11.038660]
+    assert compute_logits(reranking_node, query, documents) == pytest.approx(expected, abs=1e-4)
+    logits = compute_logits(
+        reranking_node, "What does [SEP] mean?", ["It separates two texts.", "oak " * 600], truncate=True
+    )
+    assert logits == pytest.approx([-5.664636, -7.750520], abs=1e-4)
+    objects = [{"text": text} for text in documents]
+    assert rerank_documents(reranking_node, query, objects, top_n=2, return_documents=True) == [
+        {
+            "index": index,
+            "relevance_score": pytest.approx(1 / (1 + math.exp(-expected[index])), abs=1e-5),
+            "document": objects[index],
+        }
+        for index in (1, 0)
+    ]
+
+
+def test_reranker_reads_the_end_of_a_long_document_or_query(reranking_node):
+    query, answer = "What is the name of the office cat?", "The cat that lives in our office is named Biscuit."
+    padding = "Train tickets are refunded within two weeks. " * 120
+    for texts in [(query, [padding + answer, padding]), (padding + query, [answer, "Prune the roses in March."])]:
+        (relevant, other), truncated = (compute_logits(reranking_node, *texts, truncate=each) for each in (None, True))
+        assert relevant > max(other, truncated[0]) + 2
+    with pytest.raises(openai.BadRequestError, match="documents.1.*maximum context length"):
+        rerank_documents(reranking_node, query, [answer, padding], truncate=False)
+
+
+def test_unknown_name_selects_an_encoder_of_the_right_kind(node, reranking_node):
+    assert embed_texts(reranking_node, [SENTENCE]) == embed_texts(node, [SENTENCE])
+    with pytest.raises(openai.BadRequestError, match="only reranks"):
+        reranking_node.openai.embeddings.create(model=RERANKER_NAME, input=SENTENCE)
+    with pytest.raises(openai.BadRequestError, match="computes only embeddings"):
+        rerank_documents(reranking_node, "a", ["b"], model=NAME)
+    with pytest.raises(openai.NotFoundError, match="no reranking model"):
+        rerank_documents(node, "a", ["b"])
+
+
+def test_batch_gives_the_same_vectors(node):
+    lines = "".join(encode_line(str(index), {"input": text}, "/v1/embeddings") for index, text in enumerate(TEXTS[:8]))
+    batch = wait_for_batch(node.openai, create_batch(node.openai, lines, "/v1/embeddings").id)
+    results = sorted(read_results(node.openai, batch.output_file_id), key=lambda result: result["custom_id"])
+    vectors = [array.array("f", result["response"]["body"]["data"][0]["embedding"]) for result in results]
+    assert vectors == embed_texts(node, TEXTS[:8])
 
 
 def test_embedding_model_cannot_chat(node):
@@ -233,6 +343,6 @@ def test_ollama_client_gets_the_same_vectors_and_truncates_only_on_request(node)
     assert [array.array("f", each) for each in client.embed(NAME, TEXTS).embeddings] == embed_texts(node, TEXTS)
     assert [array.array("f", client.embeddings(NAME, SENTENCE).embedding)] == embed_texts(node, [SENTENCE])
     with pytest.raises(ollama.ResponseError, match="maximum context length"):
-        client.embed(NAME, "oak " * 300)
+        client.embed(NAME, "oak " * 300, truncate=False)
     [vector] = client.embed(NAME, "oak " * 254 + "lamp " * 50, truncate=True).embeddings
     assert [array.array("f", vector)] == embed_texts(node, ["oak " * 254])

@@ -4,7 +4,7 @@ import { createElement, getElement, updateChildren } from "../dom.js";
 import { describeModelSize } from "./status.js";
 
 /**
- * @typedef {{name: string, is_embedding_model: boolean, state: string, weight_bytes: number, memory_bytes: number, needs_local_node: boolean, nodes: string[], coverage: import("./status.js").Coverage[], problem: ?string}} AddedModel
+ * @typedef {{name: string, is_embedding_model: boolean, is_reranker: boolean, state: string, weight_bytes: number, memory_bytes: number, needs_local_node: boolean, nodes: string[], coverage: import("./status.js").Coverage[], problem: ?string}} AddedModel
  */
 
 /**
@@ -22,9 +22,9 @@ export function listHostedModels(models, nodeName) {
  */
 export function showAddedModels(models) {
   getElement("added-models-card").hidden = models.length === 0;
-  const items = models.map(({ name, is_embedding_model, state, weight_bytes, memory_bytes, nodes, problem }) => {
+  const items = models.map(({ name, is_embedding_model, is_reranker, state, weight_bytes, memory_bytes, nodes, problem }) => {
     const condition = problem ? `${state}, because ${problem}` : `${state} on ${nodes.join(", ")}`;
-    const facts = [is_embedding_model ? "embeddings" : "chat", describeModelSize(weight_bytes, memory_bytes), condition];
+    const facts = [is_reranker ? "reranking" : is_embedding_model ? "embeddings" : "chat", describeModelSize(weight_bytes, memory_bytes), condition];
     return createElement("li", "", createElement("strong", "", name), ` · ${facts.join(" · ")}`);
   });
   updateChildren(getElement("added-models"), items);

@@ -2,6 +2,7 @@
 
 mod middleware;
 mod parse_memory;
+mod token_ids;
 
 pub use middleware::{admit_chat_body, receive_admin_body};
 #[cfg(test)]
@@ -90,6 +91,14 @@ pub async fn receive_request<T: Send + 'static>(
         let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
         let name = permit.clone().run_parser(body.clone(), usize::MAX, |body| Ok(read_model_name(body))).await?;
         let model = select_model(&*state.backend, name, use_case).await?;
+        let body = match use_case {
+            ModelUse::Embedding => {
+                let max_bytes = get_max_text_bytes(model.context_tokens);
+                let decode_ids = move |body: &Bytes| token_ids::decode_token_ids(body, max_bytes);
+                permit.clone().run_parser(body, token_ids::MAX_VALUE_COUNT, decode_ids).await?
+            }
+            _ => body,
+        };
         let (request, size) =
             resolve_and_parse_body(state, &tracker.request, permit, (body, syntax), model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;

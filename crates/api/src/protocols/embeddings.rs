@@ -1,12 +1,10 @@
 //! OpenAI's `/v1/embeddings`, and Ollama's `/api/embed` and `/api/embeddings`.
 
-use super::body::parse_body;
+use super::encoder_request::{EncoderReply, run_encoder_request};
 use super::fields::Fields;
-use crate::attachments::AttachmentSyntax;
+use super::windows::{WindowBuilder, WindowList};
 use crate::caller::Caller;
-use crate::error::{ApiError, convert_failure};
-use crate::intake::{RequestSize, receive_request};
-use crate::keep_alive::send_line_feeds_until;
+use crate::error::ApiError;
 use crate::listener::Connection;
 use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
@@ -15,16 +13,13 @@ use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
-use futures::future::OptionFuture;
+use layerpool_types::EncoderSequence;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// OpenAI's limits.
-const MAX_INPUT_COUNT: usize = 2048;
-const MAX_TOKEN_COUNT: usize = 300_000;
-/// A value takes 4 bytes, and then this many in the response.
+/// The size of a value in the response.
 const JSON_VALUE_BYTES: usize = 13;
 const BASE64_VALUE_BYTES: usize = 11;
 
@@ -36,11 +31,9 @@ pub enum EmbeddingFormat {
     OllamaSingle,
 }
 
-struct EmbeddingRequest {
+struct EmbeddingReply {
     format: EmbeddingFormat,
-    model: Arc<ServedModel>,
-    sequences: Vec<Vec<u32>>,
-    token_count: usize,
+    model_name: String,
     vector_length: usize,
     uses_base64: bool,
 }
@@ -87,137 +80,77 @@ pub async fn create_embeddings(
     connection: Option<Arc<Connection>>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, name), mut tracker) = receive_request(
-        &state,
-        &caller,
-        connection.as_deref(),
-        (body, ModelUse::Embedding, AttachmentSyntax::Parts),
-        move |body, model, _| {
-            let name = model.build_resolved_name(&body.json);
-            let (request, size) = parse_request(format, parse_body(&body.json)?, model)?;
-            Ok(((request, name), size))
-        },
-    )
-    .await?;
-    tracker.set_running(true);
-    tracker.request.record_encoding_start();
-    let open_request = tracker.request.clone();
-    let response = async move {
-        let compute_vectors = async {
-            let acquisition =
-                tracker.request.is_overflow.then(|| state.overflow_permits.acquire_permits(caller.get_queue_key()));
-            let _permits = OptionFuture::from(acquisition).await;
-            state.backend.compute_embeddings(name, caller.get_queue_key(), &request.sequences).await
-        };
-        let result = tokio::select! {
-            result = compute_vectors => result.map_err(ApiError::from),
-            error = tracker.request.wait_for_cancellation() => Err(error),
-        };
-        tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");
-        let vectors = result?;
-        tracker.request.record_prompt_usage();
-        tokio::task::spawn_blocking(move || request.build_response(vectors)).await.map_err(convert_failure)
-    };
-    send_line_feeds_until(&open_request, response).await
+    let parse_fields = move |fields, model: &ServedModel| parse_request(format, fields, model);
+    run_encoder_request(state, caller, connection, (body, ModelUse::Embedding), parse_fields).await
 }
 
 fn parse_request(
     format: EmbeddingFormat,
     mut fields: Fields,
-    model: Arc<ServedModel>,
-) -> Result<(EmbeddingRequest, RequestSize), ApiError> {
-    let (tokenizer, prompt, vector_length) =
-        model.embedding.as_ref().expect("the request has selected an embedding model");
-    let input = match format {
-        EmbeddingFormat::OllamaSingle => Value::String(fields.take_required("prompt")?),
-        _ => fields.take_required("input")?,
+    model: &ServedModel,
+) -> Result<(WindowList, EmbeddingReply), ApiError> {
+    let &(.., vector_length) = model.embedding.as_ref().expect("the request has selected an embedding model");
+    let texts: Vec<String> = match format {
+        EmbeddingFormat::OllamaSingle => vec![fields.take_required("prompt")?],
+        _ if fields.get_value("input").is_array() => fields.take_required("input")?,
+        _ => vec![fields.take_required("input")?],
     };
-    let inputs = match input {
-        Value::Array(inputs) => inputs,
-        input => vec![input],
-    };
-    // Clients send the ids of OpenAI's own tokenizer.
-    let reason =
-        "expected a string or an array of strings, and no token ids; in LangChain set check_embedding_ctx_length=False";
-    let texts: Vec<&str> =
-        inputs.iter().map(Value::as_str).collect::<Option<_>>().ok_or_else(|| fields.build_error("input", reason))?;
-    if !(1..=MAX_INPUT_COUNT).contains(&texts.len()) {
-        return Err(
-            fields.build_error("input", format!("expected 1 to {MAX_INPUT_COUNT} strings, got {}", texts.len()))
-        );
-    }
+    let mut windows = WindowBuilder::new(&mut fields, model, "input", texts.len())?;
     fields.require_neutral("dimensions", &json!(vector_length))?;
-    let (mut uses_base64, mut truncates) = (false, false);
+    let mut uses_base64 = false;
     if format == EmbeddingFormat::OpenAi {
         uses_base64 = !fields.get_value("encoding_format").is_null()
             && fields.take_choice("encoding_format", &["float", "base64"])? == "base64";
         fields.refuse_remaining(&["model", "user"])?;
     } else {
-        truncates = fields.take_optional("truncate")? == Some(true);
         // No option of Ollama changes a vector.
         fields.refuse_remaining(&["model", "options", "keep_alive"])?;
     }
-    let (mut sequences, mut token_count) = (Vec::new(), 0);
-    for (index, text) in texts.into_iter().enumerate() {
-        let mut tokens = tokenizer.encode_text(&[prompt, text].concat());
-        if truncates && tokens.len() > model.context_tokens as usize {
-            // The last token is the separator.
-            tokens.drain(model.context_tokens as usize - 1..tokens.len() - 1);
-            tokens.shrink_to_fit();
-        }
-        if tokens.len() > model.context_tokens as usize {
-            let reason = format!(
-                "it has {} tokens, and the maximum context length of {} is {} tokens; use smaller chunks",
-                tokens.len(),
-                model.name,
-                model.context_tokens
-            );
-            return Err(ApiError {
-                code: "context_length_exceeded",
-                ..fields.build_error(&format!("input[{index}]"), reason)
-            });
-        }
-        token_count += tokens.len();
-        if token_count > MAX_TOKEN_COUNT {
-            return Err(fields.build_error("input", format!("expected at most {MAX_TOKEN_COUNT} tokens in all")));
-        }
-        sequences.push(tokens);
-    }
-    let value_bytes = size_of::<f32>() + if uses_base64 { BASE64_VALUE_BYTES } else { JSON_VALUE_BYTES };
-    let byte_count = token_count * size_of::<u32>() + sequences.len() * vector_length * value_bytes;
-    let size = RequestSize { prompt_tokens: token_count as u32, byte_count: byte_count as u64 };
-    Ok((EmbeddingRequest { format, vector_length: *vector_length, model, sequences, token_count, uses_base64 }, size))
+    texts.iter().try_for_each(|text| windows.add_text(text))?;
+    Ok((windows.list, EmbeddingReply { format, model_name: model.name.clone(), vector_length, uses_base64 }))
 }
 
-/// A shortened vector is normalized again.
-fn truncate_vector(mut values: Vec<f32>, length: usize) -> Vec<f32> {
-    if length < values.len() {
-        values.truncate(length);
-        let norm = values.iter().map(|value| value * value).sum::<f32>().sqrt().max(f32::MIN_POSITIVE);
-        values.iter_mut().for_each(|value| *value /= norm);
-    }
+/// The first `length` values of the mean of `vectors`, each weighted by the tokens of its window. The result is normalized.
+fn combine_vectors(windows: &[EncoderSequence], vectors: &mut [Vec<f32>], length: usize) -> Vec<f32> {
+    let mut values = match vectors {
+        [vector] if vector.len() == length => return std::mem::take(vector),
+        [vector] => vector[..length].to_vec(),
+        _ => {
+            let terms = vectors.iter().zip(windows.iter().map(|window| window.tokens.len() as f32));
+            Vec::from_iter((0..length).map(|index| terms.clone().map(|(vector, weight)| weight * vector[index]).sum()))
+        }
+    };
+    let norm = values.iter().map(|value| value * value).sum::<f32>().sqrt().max(f32::MIN_POSITIVE);
+    values.iter_mut().for_each(|value| *value /= norm);
     values
 }
 
-impl EmbeddingRequest {
-    fn build_response(self, vectors: Vec<Vec<f32>>) -> Response {
+impl EncoderReply for EmbeddingReply {
+    fn count_bytes(&self, windows: &WindowList) -> usize {
+        let text_bytes = if self.uses_base64 { BASE64_VALUE_BYTES } else { JSON_VALUE_BYTES };
+        self.vector_length * (windows.sequences.len() * size_of::<f32>() + windows.input_ranges.len() * text_bytes)
+    }
+
+    fn build_response(self, windows: &WindowList, mut results: Vec<Vec<f32>>) -> Response {
         let encode_vector = |values: Vec<f32>| match self.uses_base64 {
             true => Vector::Base64(
                 data_encoding::BASE64.encode(&Vec::from_iter(values.into_iter().flat_map(f32::to_le_bytes))),
             ),
             false => Vector::Values(values),
         };
-        let mut vectors = vectors.into_iter().map(|values| truncate_vector(values, self.vector_length));
-        let model = self.model.name.clone();
+        let mut vectors = windows.input_ranges.iter().map(|range| {
+            combine_vectors(&windows.sequences[range.clone()], &mut results[range.clone()], self.vector_length)
+        });
+        let model = self.model_name.clone();
         match self.format {
             EmbeddingFormat::OpenAi => {
                 let data =
                     vectors.map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
-                let usage = json!({"prompt_tokens": self.token_count, "total_tokens": self.token_count});
+                let usage = json!({"prompt_tokens": windows.token_count, "total_tokens": windows.token_count});
                 Json(EmbeddingList { data: data.collect(), model, usage }).into_response()
             }
             EmbeddingFormat::Ollama => {
-                Json(OllamaEmbeddings { model, embeddings: vectors.collect(), prompt_eval_count: self.token_count })
+                Json(OllamaEmbeddings { model, embeddings: vectors.collect(), prompt_eval_count: windows.token_count })
                     .into_response()
             }
             EmbeddingFormat::OllamaSingle => Json(BTreeMap::from([("embedding", vectors.next())])).into_response(),

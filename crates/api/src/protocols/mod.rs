@@ -8,6 +8,7 @@ mod chat_input;
 mod completions;
 mod document_route;
 mod embeddings;
+mod encoder_request;
 mod exact_arguments;
 mod fields;
 mod job_requests;
@@ -16,8 +17,10 @@ mod models;
 mod ollama;
 mod parameters;
 mod parsed_request;
+mod rerank;
 mod responses;
 mod result_parts;
+mod windows;
 
 pub use blocks::encode_named_event;
 pub use body::{parse_body, replace_lone_surrogates};
@@ -68,6 +71,8 @@ pub fn build_router() -> Router<Arc<ApiState>> {
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
         .route("/v1/embeddings", embeddings::build_route(EmbeddingFormat::OpenAi))
+        .route("/v1/rerank", rerank::build_route())
+        .route("/v2/rerank", rerank::build_route())
         .route("/api/chat", serve_protocol(ollama::Endpoint::Chat))
         .route("/api/generate", serve_protocol(ollama::Endpoint::Generate))
         .route("/api/embed", embeddings::build_route(EmbeddingFormat::Ollama))

@@ -1,4 +1,4 @@
-//! An embedding model, which turns each sequence of tokens into one vector.
+//! An embedding model turns each sequence of tokens into one vector, and a cross-encoder into one logit.
 
 use super::attention::pad_length;
 use super::operations::LayerNorm;
@@ -9,9 +9,9 @@ use crate::error::ensure_argument;
 use crate::layout::{ShardLayout, Vector};
 use crate::profile::profile_weights;
 use crate::{EngineError, LoadedShard};
-use layerpool_kernels::{add_scaled, compute_dot_product};
+use layerpool_kernels::{Isa, add_scaled, compute_dot_product, compute_sigmoid};
 use layerpool_model::{ModelConfig, ModelHeader};
-use layerpool_types::{ModelProfile, ShardKey, Share};
+use layerpool_types::{EncoderSequence, ModelProfile, ShardKey, Share};
 use std::sync::Arc;
 
 /// A query waits for one batch of each other request, so batches are no larger than a few steps.
@@ -25,6 +25,29 @@ pub(crate) struct TextLayers {
     input_norm: LayerNorm,
     pools_first_token: bool,
     unpooled_token_count: usize,
+    classifier: Option<Classifier>,
+}
+
+/// Two projections of one row, each with its weight and its bias.
+struct Classifier([[Vector; 2]; 2]);
+
+impl Classifier {
+    fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+        let find_projection = |stem| {
+            let [weight, bias] = ["weight", "bias"].map(|suffix| layout.require_vector(&format!("{stem}.{suffix}")));
+            Ok::<_, EngineError>([weight?, bias?])
+        };
+        Ok(Self([find_projection("pooler.dense")?, find_projection("classifier")?]))
+    }
+
+    fn compute_logit(&self, isa: Isa, weights: &[u8], row: &[f32]) -> f32 {
+        let project_row = |[weight, bias]: &[Vector; 2], input: &[f32]| {
+            let rows = weight.get_values(weights).chunks(input.len()).zip(bias.get_values(weights));
+            Vec::from_iter(rows.map(|(row, bias)| compute_dot_product(isa, row, input) + bias))
+        };
+        let compute_tanh = |value: f32| 2.0 * compute_sigmoid(2.0 * value) - 1.0;
+        project_row(&self.0[1], &Vec::from_iter(project_row(&self.0[0], row).into_iter().map(compute_tanh)))[0]
+    }
 }
 
 impl TextLayers {
@@ -38,6 +61,7 @@ impl TextLayers {
             input_norm: LayerNorm::new(layout, "token_embd_norm")?,
             pools_first_token: text_config.pools_first_token,
             unpooled_token_count: text_config.unpooled_token_count.unwrap_or(0),
+            classifier: text_config.is_reranker.then(|| Classifier::new(layout)).transpose()?,
         }))
     }
 
@@ -58,6 +82,7 @@ pub(crate) fn build_encoder_profile(header: &ModelHeader) -> Result<Option<Model
         head,
         metadata_bytes: header.metadata_bytes,
         context_limit: header.config.context_limit,
+        is_reranker: layers.classifier.is_some(),
         ..ModelProfile::default()
     }))
 }
@@ -87,9 +112,14 @@ impl TextEncoder {
     }
 
     /// Takes one batch from the start of `sequences`, which is not empty. The pass's output has one vector for each.
-    pub fn start_pass(self: &Arc<Self>, sequences: &mut &[Vec<u32>]) -> Result<EncoderPass, EngineError> {
+    pub fn start_pass(self: &Arc<Self>, sequences: &mut &[EncoderSequence]) -> Result<EncoderPass, EngineError> {
         let (mut lengths, mut free_rows) = (Vec::new(), self.layers.encoder.max_row_count);
-        for length in sequences.iter().map(Vec::len) {
+        for sequence in sequences.iter() {
+            let length = sequence.tokens.len();
+            ensure_argument!(
+                sequence.second_text_index.is_some() == self.layers.classifier.is_some(),
+                "a cross-encoder takes pairs of texts, and an embedding model single ones"
+            );
             ensure_argument!(
                 (1..=self.max_length).contains(&length),
                 "an input has {length} tokens; expected 1 to {}",
@@ -99,20 +129,29 @@ impl TextEncoder {
             free_rows = row_count;
             lengths.push(length);
         }
-        let tokens = sequences[..lengths.len()].concat();
-        *sequences = &sequences[lengths.len()..];
-        check_tokens(tokens.iter().copied(), self.vocabulary_size)?;
-        let positions = lengths.iter().flat_map(|&length| 0..length).collect();
-        let input = Box::new(TextInput { model: self.clone(), tokens, positions });
-        Ok(EncoderPass::new(self.head.clone(), input, &lengths, lengths.len() * self.layers.encoder.config.hidden_size))
+        let batch = sequences.split_off(..lengths.len()).expect("each length is that of a sequence");
+        let rows = Vec::from_iter(batch.iter().flat_map(|sequence| {
+            let get_type = |position| usize::from(sequence.second_text_index.is_some_and(|index| position >= index));
+            let tokens = sequence.tokens.iter().enumerate();
+            tokens.map(move |(position, &token)| InputRow { token, position, token_type: get_type(position) })
+        }));
+        check_tokens(rows.iter().map(|row| row.token), self.vocabulary_size)?;
+        let input = Box::new(TextInput { model: self.clone(), rows });
+        let result_length = if self.layers.classifier.is_some() { 1 } else { self.layers.encoder.config.hidden_size };
+        Ok(EncoderPass::new(self.head.clone(), input, &lengths, lengths.len() * result_length))
     }
+}
+
+#[derive(Clone, Copy)]
+struct InputRow {
+    token: u32,
+    position: usize,
+    token_type: usize,
 }
 
 struct TextInput {
     model: Arc<TextEncoder>,
-    /// By row.
-    tokens: Vec<u32>,
-    positions: Vec<usize>,
+    rows: Vec<InputRow>,
 }
 
 impl EncoderInput for TextInput {
@@ -123,21 +162,28 @@ impl EncoderInput for TextInput {
     fn embed_rows(&self, step: &mut Step) {
         let TextEncoder { layers, embedding, vocabulary_size, .. } = &*self.model;
         let (isa, weights, (table, _)) = (step.pool.get_isa(), step.weights, &embedding.layout.tensors[0]);
-        let (tokens, positions) = (&self.tokens[step.rows.clone()], &self.positions[step.rows.clone()]);
+        let rows = &self.rows[step.rows.clone()];
         let row_bytes = table.byte_count as usize / vocabulary_size;
-        step.pool.map_rows(tokens.len(), &mut step.residuals, |index, row| {
-            let width = row.len();
-            table
-                .tensor_type
-                .dequantize_row(&embedding.weights[tokens[index] as usize * row_bytes..][..row_bytes], row);
-            add_scaled(isa, row, &layers.type_table.get_values(weights)[..width], 1.0);
-            add_scaled(isa, row, &layers.position_table.get_values(weights)[positions[index] * width..][..width], 1.0);
+        step.pool.map_rows(rows.len(), &mut step.residuals, |index, row| {
+            let (width, InputRow { token, position, token_type }) = (row.len(), rows[index]);
+            table.tensor_type.dequantize_row(&embedding.weights[token as usize * row_bytes..][..row_bytes], row);
+            add_scaled(isa, row, &layers.type_table.get_values(weights)[token_type * width..][..width], 1.0);
+            add_scaled(isa, row, &layers.position_table.get_values(weights)[position * width..][..width], 1.0);
             layers.input_norm.normalize_row(isa, weights, layers.encoder.config.norm_epsilon, row);
         });
     }
 
     fn finish_rows(&self, step: &mut Step, output: &mut [f32]) {
         let isa = step.pool.get_isa();
+        if let Some(classifier) = &self.model.layers.classifier {
+            for (sequence, logit) in step.sequences.iter().zip(output) {
+                if step.rows.contains(&sequence.rows.start) {
+                    let row = step.residuals.get_row(sequence.rows.start - step.rows.start);
+                    *logit = classifier.compute_logit(isa, step.weights, row);
+                }
+            }
+            return;
+        }
         for (sequence, sum) in step.sequences.iter().zip(output.chunks_mut(step.residuals.get_width())) {
             // A prompt that ends within a word can have more tokens than it has together with the text.
             let first_row = (sequence.rows.start + self.model.layers.unpooled_token_count).min(sequence.rows.end - 1);

@@ -14,8 +14,8 @@ use layerpool_api::{
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{
-    ChainId, ChainPhase, ChainReport, GenerationError, GenerationEvent, GenerationRequest, KeyId, LinkListener,
-    ModelBinding, ModelNameHash, ResolvedName,
+    ChainId, ChainPhase, ChainReport, EncoderRequest, EncoderSequence, GenerationError, GenerationEvent,
+    GenerationRequest, KeyId, LinkListener, ModelBinding, ModelNameHash,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -83,15 +83,15 @@ impl Backend for Node {
 
     async fn compute_embeddings(
         &self,
-        name: ResolvedName,
-        user_key: u64,
-        sequences: &[Vec<u32>],
+        request: EncoderRequest,
+        sequences: &[EncoderSequence],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
+        let name = request.name;
         let (table, mut views) = (self.routes.watch_table(name.binding.deployment), self.context.control.watch_view());
         let wait_for_change =
             async { while self.worker.host.name_resolver.has_same_encoder(name) && views.changed().await.is_ok() {} };
         tokio::select! {
-            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, name, user_key, sequences) => result,
+            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, request, sequences) => result,
             () = wait_for_change => Err(GenerationError::ModelChanged),
         }
     }

@@ -34,13 +34,13 @@ pub fn find_name_conflict(view: &ControlView, name: ModelNameHash, use_case: Mod
     describe_name_conflict(view).filter(|_| use_case == ModelUse::Generation && is_default_name(view, name))
 }
 
-/// The added model `name`, or else for embeddings the first embedding model.
+/// The added model `name`, or else the first encoder for `use_case`.
 pub fn select_added_model(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<&AddedModelView> {
     let named_model = view.added_models.iter().find(|model| ModelNameHash::new(&model.name) == name);
     match use_case {
         ModelUse::Generation => named_model.filter(|_| !is_default_name(view, name)),
-        ModelUse::Embedding => {
-            named_model.or_else(|| view.added_models.iter().find(|model| model.workload.profile.layers.is_empty()))
+        ModelUse::Embedding | ModelUse::Reranking => {
+            named_model.or_else(|| view.added_models.iter().find(|model| model.workload.profile.get_use() == use_case))
         }
     }
 }
@@ -54,7 +54,7 @@ pub fn resolve_name(view: &ControlView, name: ModelNameHash, use_case: ModelUse)
             key: get_workload_key(&model.workload),
             deployment: DeploymentId::Added(ModelNameHash::new(&model.name)),
         }),
-        None if use_case == ModelUse::Embedding => None,
+        None if use_case != ModelUse::Generation => None,
         None => Some(ModelBinding { key: get_default_key(view)?, deployment: DeploymentId::Default }),
     }
 }

@@ -169,7 +169,7 @@ async fn query_node(
     node: NodeId,
     name: ModelNameHash,
 ) -> (NodeId, QueryResult) {
-    let expected = [ModelUse::Generation, ModelUse::Embedding].map(|use_case| resolve_name(view, name, use_case));
+    let expected = ModelUse::ALL.map(|use_case| resolve_name(view, name, use_case));
     let send_query = async {
         match context.transport.connect_to_node(node, Service::Requests).await {
             Ok(connection) => {

@@ -1,4 +1,4 @@
-//! BERT models in the directories of sentence-transformers.
+//! BERT models in the directories of sentence-transformers: embedding models and cross-encoders.
 
 use super::hyperparameters::require_supported;
 use super::special_tokens::get_class_name;
@@ -55,12 +55,15 @@ const OVERRIDE_KEYS: [&str; 7] = [
 
 /// `None` for another kind of model.
 pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<Option<ModelFile>> {
-    if !file_names.contains(POOLING_NAME) {
+    let settings = read_optional_json("config.json", file_names, opener)?;
+    let is_reranker = !file_names.contains(POOLING_NAME);
+    if settings["model_type"] != "bert"
+        || is_reranker && settings["architectures"][0] != "BertForSequenceClassification"
+    {
         return Ok(None);
     }
-    let settings: Value = read_json("config.json", opener)?;
-    if settings["model_type"] != "bert" {
-        return Ok(None);
+    if let Some(labels) = settings["id2label"].as_object().filter(|labels| is_reranker && labels.len() != 1) {
+        return Err(ModelError::refuse_feature("number of a cross-encoder's labels", labels.len().to_string()));
     }
     if let Some(position_type) = settings["position_embedding_type"].as_str().filter(|&name| name != "absolute") {
         return Err(ModelError::refuse_feature("position_embedding_type", position_type));
@@ -79,9 +82,15 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     let encoder = EncoderConfig::from_properties(&properties, settings["hidden_act"].as_str().unwrap_or("gelu"))?;
     let (position_count, vocabulary_size) =
         (properties.get_size("context_length")?, properties.get_size("vocab_size")?);
-    let sentence_settings: Value = read_json("sentence_bert_config.json", opener)?;
+    let sentence_settings: Value = match is_reranker {
+        true => read_optional_json("sentence_bert_config.json", file_names, opener)?,
+        false => read_json("sentence_bert_config.json", opener)?,
+    };
     let model_settings = read_optional_json("config_sentence_transformers.json", file_names, opener)?;
-    refuse_unsupported_settings(&sentence_settings)?;
+    refuse_unsupported_settings(
+        &sentence_settings,
+        if is_reranker { "sequence-classification" } else { "feature-extraction" },
+    )?;
     let embedding_settings = read_embedding_settings(&model_settings, encoder.hidden_size)?;
     let tokenizer_config = read_optional_json("tokenizer_config.json", file_names, opener)?;
     let mut tokenizer: Value = read_json("tokenizer.json", opener)?;
@@ -89,7 +98,7 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     let (vocabulary, mut word_piece) = read_vocabulary(&tokenizer, vocabulary_size)?;
     word_piece.is_lowercase |= sentence_settings["do_lower_case"] == true;
     let max_length = sentence_settings["max_seq_length"].as_u64().or(tokenizer_config["model_max_length"].as_u64());
-    let (pools_first_token, pools_prompt) = read_pooling(opener)?;
+    let (pools_first_token, pools_prompt) = if is_reranker { (true, true) } else { read_pooling(opener)? };
     let prompt = Some(&embedding_settings.prompt).filter(|prompt| !prompt.is_empty() && !pools_prompt);
     let count_tokens = |text: &String| {
         WordPieceTokenizer::new(&vocabulary, word_piece).map(|tokenizer| tokenizer.encode_text(text).len() - 1)
@@ -98,13 +107,13 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
         encoder: EncoderConfig { normalizes_sums: true, ..encoder },
         word_piece,
         pools_first_token,
+        is_reranker,
         unpooled_token_count: prompt.map(count_tokens).transpose()?,
         default_context: max_length.unwrap_or(u64::MAX).min(position_count as u64) as u32,
     };
 
     let mut tensors = read_weights(file_names, opener)?;
-    // sentence-transformers uses neither.
-    tensors.retain(|name, _| !name.ends_with("position_ids") && !name.contains("pooler."));
+    tensors.retain(|name, _| !name.ends_with("position_ids") && (is_reranker || !name.contains("pooler.")));
     let translate_name = |name| NAME_REPLACEMENTS.iter().fold(name, |name: String, (old, new)| name.replace(old, new));
     let tensors = encodings::convert_tensors(tensors)?.into_iter().map(|(name, tensor)| (translate_name(name), tensor));
     let (table, others) = tensors.partition(|(name, _)| name == "token_embd.weight");
@@ -112,9 +121,15 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
         (ShardBuilder::new(table), ShardBuilder::new(others), encoder.hidden_size);
     embedding.add_tensor("token_embd.weight", &[hidden_size, vocabulary_size])?;
     head.add_tensor("position_embd.weight", &[hidden_size * position_count])?;
-    head.add_tensor("token_types.weight", &[hidden_size * properties.get_size("token_type_count")?])?;
+    let type_count = properties.get_size("token_type_count")?;
+    require!(!is_reranker || type_count >= 2, "type_vocab_size is {type_count}; a cross-encoder needs at least 2");
+    head.add_tensor("token_types.weight", &[hidden_size * type_count])?;
     head.add_affine("token_embd_norm", &[hidden_size])?;
     head.add_layers(&encoder, "")?;
+    for (stem, row_count) in [("pooler.dense", hidden_size), ("classifier", 1)].into_iter().filter(|_| is_reranker) {
+        head.add_tensor(&format!("{stem}.weight"), &[hidden_size * row_count])?;
+        head.add_tensor(&format!("{stem}.bias"), &[row_count])?;
+    }
     let (mut shards, mut extents) = (BTreeMap::new(), BTreeMap::new());
     for (key, shard) in [(ShardKey::Embedding, embedding), (ShardKey::Head, head)] {
         let (infos, parts) = shard.finish_shard()?;
@@ -161,8 +176,8 @@ fn read_embedding_settings(settings: &Value, hidden_size: usize) -> Result<Embed
 }
 
 /// Refuses the entries of `sentence_bert_config.json` that would change a vector.
-fn refuse_unsupported_settings(settings: &Value) -> Result<()> {
-    let has_other_task = settings["transformer_task"].as_str().is_some_and(|task| task != "feature-extraction");
+fn refuse_unsupported_settings(settings: &Value, expected_task: &str) -> Result<()> {
+    let has_other_task = settings["transformer_task"].as_str().is_some_and(|task| task != expected_task);
     let has_entries = |key: &&str| settings[*key].as_object().is_some_and(|entries| !entries.is_empty());
     match has_other_task.then_some("transformer_task").or(OVERRIDE_KEYS.into_iter().find(has_entries)) {
         Some(key) => Err(ModelError::refuse_feature(

@@ -77,11 +77,17 @@ impl ComputeThread {
     pub async fn run_encoder_pass(
         &self,
         pass: EncoderPass,
-        user_key: u64,
+        (user_key, is_flex): (u64, bool),
         reservation: Arc<dyn Send + Sync>,
     ) -> Vec<f32> {
         let (output, receiver) = oneshot::channel();
-        self.send_command(Command::Encode(Box::new(EncoderJob { pass, user_key, output, _reservation: reservation })));
+        self.send_command(Command::Encode(Box::new(EncoderJob {
+            pass,
+            user_key,
+            is_flex,
+            output,
+            _reservation: reservation,
+        })));
         receiver.await.expect("the compute thread outlives its handles")
     }
 

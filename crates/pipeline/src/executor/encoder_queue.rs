@@ -16,6 +16,8 @@ pub struct EncoderJob {
     pub pass: EncoderPass,
     /// See `GenerationRequest::user_key`.
     pub user_key: u64,
+    /// See `EncoderRequest::is_flex`.
+    pub is_flex: bool,
     /// Dropping the receiver cancels the pass.
     pub output: oneshot::Sender<Vec<f32>>,
     /// Dropped after `pass`. See `StageResources::reservation`.
@@ -36,7 +38,9 @@ impl EncoderQueue {
         let credit_seconds = stage_time.filter(|_| !self.jobs.is_empty()).map_or(0.0, add_share);
         self.credit_seconds = credit_seconds.clamp(-MAX_CREDIT_SECONDS, MAX_CREDIT_SECONDS);
         self.jobs.retain(|job| !job.output.is_closed());
+        // A flex pass may have the workspace for which another pass waits, and then runs too.
         while self.credit_seconds >= 0.0
+            && (stage_time.is_none() || self.jobs.iter().any(|job| !job.is_flex))
             && let Some(mut job) = self.jobs.pop_front()
         {
             let started_at = Instant::now();

@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-/// What one name selects for generation, and for embeddings.
-pub type NameBindings = [Option<ModelBinding>; 2];
+/// What one name selects for each `ModelUse`.
+pub type NameBindings = [Option<ModelBinding>; ModelUse::ALL.len()];
 
 type ResolveFunction = dyn Fn(ModelNameHash, ModelUse) -> Option<ModelBinding> + Send + Sync;
 
@@ -28,7 +28,7 @@ impl NameResolver {
     }
 
     pub fn list_bindings(&self, name: ModelNameHash) -> NameBindings {
-        [ModelUse::Generation, ModelUse::Embedding].map(|use_case| self.resolve_name(name, use_case))
+        ModelUse::ALL.map(|use_case| self.resolve_name(name, use_case))
     }
 
     /// Whether the name of `request` now selects another model than the one that it was validated for.
@@ -39,7 +39,8 @@ impl NameResolver {
 
     /// Ignores the context length, on which no vector depends.
     pub fn has_same_encoder(&self, ResolvedName { name, binding }: ResolvedName) -> bool {
-        self.resolve_name(name, ModelUse::Embedding).is_some_and(|current| current.key.hash == binding.key.hash)
+        let bindings = [ModelUse::Embedding, ModelUse::Reranking].map(|use_case| self.resolve_name(name, use_case));
+        bindings.iter().flatten().any(|current| current.key.hash == binding.key.hash)
     }
 }
 

@@ -55,7 +55,7 @@ impl TileEncoder {
         async move {
             let pass = encoder.start_pass(images.tiles[index].size, read_tile(images.clone(), index).await?);
             let pass = pass.map_err(|error| GenerationError::Invalid(error.to_string()))?;
-            Ok(compute.run_encoder_pass(pass, user_key, reservation).await)
+            Ok(compute.run_encoder_pass(pass, (user_key, false), reservation).await)
         }
     }
 }

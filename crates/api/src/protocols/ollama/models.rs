@@ -59,7 +59,7 @@ async fn show_model(State(state): State<Arc<ApiState>>, body: Bytes) -> Result<J
         ("tools", model.supports_chat),
         ("vision", model.supports_images),
         ("thinking", model.supports_thinking == Some(true)),
-        ("embedding", model.is_embedding_model),
+        ("embedding", model.is_embedding_model && !model.is_reranker),
     ];
     let architecture = &model.weights.architecture;
     Ok(Json(json!({

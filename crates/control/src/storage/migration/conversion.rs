@@ -134,6 +134,7 @@ fn convert_profile(profile: &released::ModelProfile) -> ModelProfile {
         tokenizer_bytes: 0,
         grammar_worker_bytes: 0,
         context_limit: profile.context_limit,
+        is_reranker: false,
     }
 }
 

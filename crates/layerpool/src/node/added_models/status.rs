@@ -29,6 +29,7 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
     let deployment_id = DeploymentId::Added(ModelNameHash::new(&model.name));
     AddedModelStatus {
         name: model.name.clone(),
+        is_reranker: model.workload.profile.is_reranker,
         is_embedding_model: model.workload.profile.layers.is_empty(),
         state: match chain {
             Some(_) if is_serving => ClusterState::Serving,

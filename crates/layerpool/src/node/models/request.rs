@@ -81,7 +81,7 @@ pub fn refuse_embedding_model(header: &layerpool_model::ModelHeader) -> anyhow::
     let name = &header.name;
     ensure!(
         header.config.text_encoder.is_none(),
-        "{name} is an embedding model, which only `layerpool model add` accepts"
+        "{name} is an embedding model or a reranker, which only `layerpool model add` accepts"
     );
     Ok(())
 }
