@@ -8,6 +8,7 @@ use reqwest::blocking::{Client, Response};
 use reqwest::header::RANGE;
 use reqwest::{Url, redirect};
 use std::io::Read;
+use std::sync::Arc;
 use std::time::Duration;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +31,8 @@ pub struct HubClient {
     token: Option<String>,
     is_offline: bool,
     outage_timeout: Mutex<Duration>,
+    /// Each `ParallelStream` has a clone.
+    pub stream_counter: Arc<()>,
 }
 
 impl HubClient {
@@ -42,6 +45,8 @@ impl HubClient {
         rustls::crypto::ring::default_provider().install_default().ok();
         let build_client = |policy| {
             let builder = Client::builder().user_agent(concat!("layerpool/", env!("CARGO_PKG_VERSION")));
+            // HTTP/2 would put all segments of a download on one connection.
+            let builder = builder.http1_only();
             let client = builder.redirect(policy).connect_timeout(CONNECT_TIMEOUT).timeout(READ_TIMEOUT).build();
             client.map_err(|error| ModelError::Hub(Failure::from_error(error, FailureKind::Refusal).message))
         };
@@ -56,6 +61,7 @@ impl HubClient {
             token: cache.hub_token.clone(),
             is_offline: cache.is_offline,
             outage_timeout: Mutex::new(cache.hub_outage_timeout),
+            stream_counter: Arc::default(),
         })
     }
 

@@ -3,6 +3,7 @@
 use super::HubFile;
 use super::checksum::{Checksum, Verifier};
 use super::hugging_face::find_blob_checksum;
+use super::parallel_stream::FileStream;
 use super::scan::choose_checkpoint_interval;
 use layerpool_model::bytes::{FileVersion, ReadAt, for_each_piece, open_file};
 use layerpool_model::cache_file::{
@@ -78,7 +79,7 @@ impl HubFile {
             result.and_then(|()| verifier.verify_checksum()).map_err(ModelError::attach_path(&self.listed.name))
         };
         let stream_file = |is_counted: bool| {
-            let mut stream = self.remote.open_stream(0..self.listed.size);
+            let mut stream = FileStream::new(&self.remote, 0..self.listed.size);
             compute_checksum(&mut |_, piece| {
                 counter.add_bytes(if is_counted { piece.len() as u64 } else { 0 });
                 stream.fill_buffer(piece, &|| counter.report_hub_wait())
@@ -180,7 +181,8 @@ impl HubFile {
             // Windows does not truncate a file through a handle that only appends.
             File::options().write(true).open(&partial_path)?.set_len(stored_bytes)?;
         }
-        let (mut stream, mut checkpoint_bytes) = (self.remote.open_stream(stored_bytes..file_bytes), stored_bytes);
+        let (mut stream, mut checkpoint_bytes) =
+            (FileStream::new(&self.remote, stored_bytes..file_bytes), stored_bytes);
         for_each_piece(stored_bytes..file_bytes, |offset, piece| {
             if checkpoint.is_some() && offset - checkpoint_bytes >= choose_checkpoint_interval(file_bytes) {
                 file.sync_data()?;

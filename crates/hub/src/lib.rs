@@ -12,6 +12,7 @@ mod download;
 mod full_disk;
 mod hugging_face;
 mod listing;
+mod parallel_stream;
 mod pin;
 mod relay;
 mod remote_file;

@@ -10,27 +10,34 @@ use reqwest::blocking::Response;
 use reqwest::{StatusCode, Url};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 #[derive(Clone)]
 pub struct RemoteFile {
-    client: Arc<HubClient>,
+    pub client: Arc<HubClient>,
     url: Url,
     /// `ListedFile::size`.
     size: u64,
     /// The hub's last redirect. Using it directly saves a round trip and the hub's request quota.
     signed_url: Arc<Mutex<Option<Url>>>,
+    has_served_range: Arc<AtomicBool>,
 }
 
 impl RemoteFile {
     pub fn new(client: Arc<HubClient>, repository: &str, commit: &str, file: &ListedFile) -> Self {
         let url = client.build_url(&format!("{repository}/resolve/{commit}/{}", file.name));
-        Self { client, url, size: file.size, signed_url: Arc::default() }
+        Self { client, url, size: file.size, signed_url: Arc::default(), has_served_range: Arc::default() }
+    }
+
+    /// Some mirrors answer every request with the whole file.
+    pub fn has_served_range(&self) -> bool {
+        self.has_served_range.load(Ordering::Relaxed)
     }
 
     /// The request is sent by the first read.
     pub fn open_stream(&self, range: Range<u64>) -> RangeStream {
-        RangeStream { file: self.clone(), range, response: None, has_received_bytes: false }
+        RangeStream { file: self.clone(), range, response: None, has_received_bytes: false, reader: None }
     }
 
     /// The checksum in the file's entity tag, for a mirror whose file list has none. The file is not empty.
@@ -84,6 +91,8 @@ impl RemoteFile {
         };
         let result = result.and_then(|response| check_response(response, offset, &range, self.size));
         *self.signed_url.lock() = result.as_ref().ok().map(Response::url).filter(|url| **url != self.url).cloned();
+        let is_partial = result.as_ref().is_ok_and(|response| response.status() == StatusCode::PARTIAL_CONTENT);
+        self.has_served_range.fetch_or(is_partial, Ordering::Relaxed);
         result
     }
 
@@ -130,7 +139,9 @@ pub struct RangeStream {
     range: Range<u64>,
     response: Option<Response>,
     /// From then on the name and the token are known to be valid, so a refusal counts as an outage.
-    has_received_bytes: bool,
+    pub has_received_bytes: bool,
+    /// If another thread reads the bytes, retries end once it has dropped this value.
+    pub reader: Option<Weak<Arc<()>>>,
 }
 
 impl RangeStream {
@@ -142,6 +153,9 @@ impl RangeStream {
     pub fn fill_buffer(&mut self, mut buffer: &mut [u8], report_wait: &dyn Fn()) -> io::Result<()> {
         while !buffer.is_empty() {
             let (response, byte_count) = self.file.retry_request(report_wait, || {
+                if self.reader.as_ref().is_some_and(|reader| reader.strong_count() == 0) {
+                    return Err(Failure { message: "the download has ended".to_owned(), kind: FailureKind::Permanent });
+                }
                 let response = self.response.take().map_or_else(|| self.file.request_range(&self.range), Ok);
                 let mut response = response.map_err(|failure| match failure.kind {
                     FailureKind::Refusal if self.has_received_bytes => Failure { kind: FailureKind::OUTAGE, ..failure },

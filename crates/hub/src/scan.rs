@@ -6,6 +6,7 @@
 use super::HubFile;
 use super::checksum::Verifier;
 use super::download::convert_error;
+use super::parallel_stream::FileStream;
 use layerpool_model::bytes::ReadAt;
 use layerpool_model::cache_file::{lock_path, read_checked_value, write_checked_value};
 use layerpool_model::progress::ProgressCounter;
@@ -92,7 +93,7 @@ impl HubFile {
             write_checked_value(&checkpoint_path, checkpoint).map_err(convert_error)
         };
         let mut chunk_hasher = ChunkHasher::new(chunks, checkpoint.offset);
-        let (mut stream, mut block) = (self.remote.open_stream(checkpoint.offset..file_bytes), Vec::new());
+        let (mut stream, mut block) = (FileStream::new(&self.remote, checkpoint.offset..file_bytes), Vec::new());
         while checkpoint.offset < file_bytes {
             if checkpoint.offset.is_multiple_of(checkpoint_interval_bytes) {
                 update_checkpoint(&mut checkpoint, &verifier, &table_hasher);

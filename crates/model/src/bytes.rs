@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The buffer of each thread that hashes or downloads. All of them together are part of a node's fixed overhead.
-const PIECE_BYTES: u64 = 256 << 10;
+pub const PIECE_BYTES: u64 = 256 << 10;
 
 /// Receives the consecutive pieces of a range.
 pub type PieceVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;

@@ -131,6 +131,30 @@ fn outage_is_reported_and_the_transfer_continues_where_it_ended() {
 }
 
 #[test]
+fn large_file_is_read_over_several_connections_that_each_recover() {
+    let segment_bytes = crate::parallel_stream::SEGMENT_BYTES as usize;
+    let spec = SyntheticSpec { feed_forward_size: 16 * build_spec(0).feed_forward_size, ..build_spec(0) };
+    let (files, expected) = (write_splits(&spec, "m", 1), compute_manifest(&spec.open_model().unwrap()));
+    for download_limit_bytes in DOWNLOAD_LIMITS {
+        let mut fixture = Fixture::start_hub(files.clone());
+        fixture.cache.download_limit_bytes = download_limit_bytes;
+        assert!(fixture.count_file_bytes() > 8 * segment_bytes, "{}", fixture.count_file_bytes());
+        fixture.hub.lock_state().failing_offset = Some(segment_bytes);
+        let end_outage = |progress: Progress| {
+            let mut state = fixture.hub.lock_state();
+            // The later segments have arrived beside the failing one. The rest meets short bodies and a new signature.
+            if progress.activity == Activity::WaitingForHub && state.failing_offset.take().is_some() {
+                assert!((3 * segment_bytes..7 * segment_bytes).contains(&state.served_bytes), "{}", state.served_bytes);
+                (state.signature, state.max_body_bytes) = (1, Some(segment_bytes * 2 / 3));
+            }
+        };
+        let model = open_model(&SOURCE.parse().unwrap(), &fixture.cache, &end_outage).unwrap();
+        assert!(fixture.hub.lock_state().failing_offset.is_none());
+        assert!(compute_manifest(&model) == expected);
+    }
+}
+
+#[test]
 fn rate_limit_is_awaited_without_further_requests() {
     let fixture = start_fixture(u64::MAX);
     fixture.hub.lock_state().rate_limit_end = Some(Instant::now() + Duration::from_millis(2900));

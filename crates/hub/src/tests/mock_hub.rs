@@ -44,6 +44,8 @@ pub struct HubState {
     pub outage_start_bytes: Option<usize>,
     /// Bodies end early, after this many bytes.
     pub max_body_bytes: Option<usize>,
+    /// The storage server answers 503 to ranges that start at this offset.
+    pub failing_offset: Option<usize>,
     pub served_bytes: usize,
     pub range_count: usize,
     pub redirect_count: usize,
@@ -203,6 +205,9 @@ fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
     let (commit, name) = path.split_once('/').unwrap();
     let (content, range) = (state.get_content(commit, name), range.strip_prefix("bytes=").unwrap());
     let [first, last] = <[_; 2]>::from(range.split_once('-').unwrap()).map(|text| text.parse::<usize>().unwrap());
+    if state.failing_offset == Some(first) {
+        return build_empty_reply(503);
+    }
     let mut body = content[first..=last].to_vec();
     let content_range = build_header("Content-Range", &format!("bytes {range}/{}", content.len()));
     if let Some((_, offset)) = state.corrupt_byte.as_ref().filter(|(other, _)| other == name)
