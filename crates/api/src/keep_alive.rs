@@ -14,11 +14,16 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub const UNBUFFERED_HEADER: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 /// How long a request that makes progress withholds its status line, so that a failure can still be an HTTP error.
 /// nginx and LlamaIndex wait 60 s.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(50);
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(50);
 /// The same for a request that waits for an absent machine, and so may well fail. Node's `fetch` waits 300 s.
 const OUTAGE_STATUS_TIMEOUT: Duration = Duration::from_secs(240);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LINE_FEED: Bytes = Bytes::from_static(b"\n");
+
+tokio::task_local! {
+    /// Set while the listener keeps the client waiting by itself.
+    pub static HAS_INTERIM_RESPONSES: ();
+}
 
 /// Returns the result of `response` if it is ready in time. Otherwise its body follows a status of 200 and line feeds,
 /// which JSON allows.
@@ -26,6 +31,9 @@ pub async fn send_line_feeds_until(
     request: &OpenRequest,
     response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
 ) -> Result<Response, ApiError> {
+    if HAS_INTERIM_RESPONSES.try_get().is_ok() {
+        return response.await;
+    }
     let mut response = Box::pin(response);
     loop {
         if let Ok(result) = timeout(POLL_INTERVAL, &mut response).await {

@@ -1,5 +1,6 @@
 //! Accepts HTTP connections, and closes idle and stalled ones so that they cannot exhaust the node's descriptors or memory.
 
+mod interim;
 mod socket;
 mod table;
 
@@ -15,6 +16,7 @@ use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use interim::{InterimBuffer, InterimSocket, accepts_interim_responses};
 use socket::{ClientSocket, enable_reset_on_close, wait_for_disconnect};
 use socket2::SockRef;
 use std::pin::{Pin, pin};
@@ -157,16 +159,18 @@ async fn serve_connection(
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
     let local_end = crate::access::LocalEnd { address: stream.local_addr()?, accept_time: std::time::Instant::now() };
-    let (stream, table, connection) = (&stream, &table, &connection);
+    let (stream, table, connection, interim_buffer) = (&stream, &table, &connection, &InterimBuffer::default());
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         let request_number = connection.record_request();
         request.extensions_mut().insert(ConnectInfo(peer));
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(local_end);
-        let (version, response) = (request.version(), router.call(request));
+        let (version, has_interim_responses) = (request.version(), accepts_interim_responses(&request));
+        let response = router.call(request);
         async move {
-            let Ok(mut response) = response.await;
+            let Ok(mut response) =
+                if has_interim_responses { interim_buffer.send_until(response).await } else { response.await };
             // HTTP/1.0 has no chunks, so a regular close would mark a truncated body of unknown length as complete.
             if version == Version::HTTP_10 && !response.headers().contains_key(header::CONTENT_LENGTH) {
                 enable_reset_on_close(stream)?;
@@ -199,7 +203,8 @@ async fn serve_connection(
         }
         None => Either::Right(socket),
     };
-    let mut http = pin!(builder.serve_connection(TokioIo::new(socket), service));
+    let mut http =
+        pin!(builder.serve_connection(TokioIo::new(InterimSocket { socket, buffer: interim_buffer }), service));
     let serve_requests = async {
         if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
             http.as_mut().graceful_shutdown();

@@ -6,6 +6,8 @@ use layerpool_types::{GenerationError, GenerationEvent, PrefillProgress, WaitRea
 use reqwest::Response;
 use serde_json::{Value, json};
 use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 const CALL: &str = r#"<tool_call>{"name": "f", "arguments": {"text": "a long argument"}}</tool_call>"#;
@@ -162,4 +164,32 @@ async fn late_failure_of_a_whole_response_sends_its_error_and_breaks_the_body() 
     }
     let error = &serde_json::from_slice::<Value>(&bytes).unwrap()["error"];
     assert_eq!((&error["code"], &error["seed"]), (&json!("chain_failed"), &json!(11)));
+}
+
+#[tokio::test]
+async fn python_sdk_without_a_proxy_gets_interim_responses_and_the_status_of_a_late_failure() {
+    let mut fixture = Fixture::start_server(None).await;
+    for (headers, expected_statuses) in [
+        ("connection: keep-alive\r\n", &["102", "102", "503"][..]),
+        ("connection: keep-alive\r\nx-forwarded-for: 192.0.2.1\r\n", &["200"]),
+        ("", &["200"]),
+    ] {
+        let (address, body) = (fixture.server.get_address(), build_chat(json!({})).to_string());
+        let head = format!("POST {CHAT_PATH} HTTP/1.1\r\nhost: {address}\r\nx-stainless-lang: python\r\n{headers}");
+        let request = format!("{head}content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let mut socket = BufReader::new(TcpStream::connect(address).await.unwrap());
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let (job, mut lines) = (fixture.jobs.recv().await.unwrap(), socket.lines());
+        job.send_events([GenerationEvent::Queued { position: 0 }]).await;
+        for (index, expected_status) in expected_statuses.iter().enumerate() {
+            match index {
+                0 => advance_clock(Duration::from_secs(50)).await,
+                1 => advance_clock(Duration::from_secs(10)).await,
+                _ => job.send_events([GenerationEvent::Failed(GenerationError::ChainFailed("lost".into()))]).await,
+            }
+            let line = timeout(READ_TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
+            assert!(line.starts_with(&format!("HTTP/1.1 {expected_status} ")), "{headers}: {line}");
+            while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+        }
+    }
 }
