@@ -171,7 +171,7 @@ async fn python_sdk_without_a_proxy_gets_interim_responses_and_the_status_of_a_l
     let mut fixture = Fixture::start_server(None).await;
     for (headers, expected_statuses) in [
         ("connection: keep-alive\r\n", &["102", "102", "503"][..]),
-        ("connection: keep-alive\r\nx-forwarded-for: 192.0.2.1\r\n", &["200"]),
+        ("connection: keep-alive\r\nvia: 1.1 proxy\r\n", &["200"]),
         ("", &["200"]),
     ] {
         let (address, body) = (fixture.server.get_address(), build_chat(json!({})).to_string());
@@ -179,7 +179,7 @@ async fn python_sdk_without_a_proxy_gets_interim_responses_and_the_status_of_a_l
         let request = format!("{head}content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         let mut socket = BufReader::new(TcpStream::connect(address).await.unwrap());
         socket.write_all(request.as_bytes()).await.unwrap();
-        let (job, mut lines) = (fixture.jobs.recv().await.unwrap(), socket.lines());
+        let (job, mut lines) = (timeout(READ_TIMEOUT, fixture.jobs.recv()).await.unwrap().unwrap(), socket.lines());
         job.send_events([GenerationEvent::Queued { position: 0 }]).await;
         for (index, expected_status) in expected_statuses.iter().enumerate() {
             match index {
