@@ -32,8 +32,10 @@ pub struct ParallelStream {
     /// In the order of their bytes. Each has a thread, which ends with its segment.
     segments: VecDeque<Receiver<Message>>,
     piece: Cursor<Vec<u8>>,
-    /// A clone of `HubClient::stream_counter`. The threads stop retrying once it is dropped.
-    registration: Arc<Arc<()>>,
+    /// A clone of `HubClient::stream_counter`.
+    registration: Arc<()>,
+    /// The threads stop retrying once it is dropped.
+    reader: Arc<()>,
 }
 
 impl FileStream {
@@ -41,9 +43,15 @@ impl FileStream {
         if range.end - range.start <= 2 * SEGMENT_BYTES || !file.has_served_range() {
             return Self::Sequential(file.open_stream(range));
         }
-        let (registration, segments, piece) =
-            (Arc::new(file.client.stream_counter.clone()), VecDeque::new(), Cursor::default());
-        Self::Parallel(ParallelStream { file: file.clone(), unrequested_range: range, segments, piece, registration })
+        let (registration, segments, piece) = (file.client.stream_counter.clone(), VecDeque::new(), Cursor::default());
+        Self::Parallel(ParallelStream {
+            file: file.clone(),
+            unrequested_range: range,
+            segments,
+            piece,
+            registration,
+            reader: Arc::default(),
+        })
     }
 
     /// As `RangeStream::fill_buffer`.
@@ -74,7 +82,7 @@ impl ParallelStream {
     }
 
     fn start_segments(&mut self) -> io::Result<()> {
-        let stream_count = Arc::strong_count(&*self.registration) - 1;
+        let stream_count = Arc::strong_count(&self.registration) - 1;
         let connection_count = (CONNECTION_COUNT / stream_count).max(1);
         // The first segment runs alone until it has a piece, so that a refusal or a rate limit gets only one request.
         let has_received_bytes = !self.piece.get_ref().is_empty();
@@ -89,7 +97,7 @@ impl ParallelStream {
             self.unrequested_range.start = self.unrequested_range.end.min(start + segment_bytes);
             let (range, (sender, receiver)) = (start..self.unrequested_range.start, sync_channel(capacity));
             let mut stream = self.file.open_stream(range.clone());
-            (stream.has_received_bytes, stream.reader) = (has_received_bytes, Some(Arc::downgrade(&self.registration)));
+            (stream.has_received_bytes, stream.reader) = (has_received_bytes, Some(Arc::downgrade(&self.reader)));
             std::thread::Builder::new().name("download".into()).spawn(move || {
                 let result = for_each_piece(range, |_, piece| {
                     stream.fill_buffer(piece, &|| _ = sender.try_send(Message::Outage))?;

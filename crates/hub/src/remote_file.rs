@@ -141,7 +141,7 @@ pub struct RangeStream {
     /// From then on the name and the token are known to be valid, so a refusal counts as an outage.
     pub has_received_bytes: bool,
     /// If another thread reads the bytes, retries end once it has dropped this value.
-    pub reader: Option<Weak<Arc<()>>>,
+    pub reader: Option<Weak<()>>,
 }
 
 impl RangeStream {
