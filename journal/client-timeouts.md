@@ -31,6 +31,26 @@ After the status line, a failure can only break the connection. Sending it at 50
 So a request that is queued or computed sends it at 50 s, and one that waits for an absent machine still waits 240 s. `102 Processing` would keep the real status, but hyper's server cannot send it.
 A late failure now writes its error object before it breaks the body. `x-accel-buffering: no` lets the line feeds pass nginx.
 
+## A late failure
+
+OpenAI's SDK showed a broken body as `APIConnectionError: Connection error.`, without the cause.
+
+| Option | Verdict |
+| --- | --- |
+| End the body cleanly after the error object | Rejected: the SDKs return it as a result without choices |
+| Withhold the status until the timeout in `x-stainless-read-timeout` | Rejected: it ends at 600 s, and an answer takes longer |
+| `102 Processing` for every client | Rejected: Python's `http.client` and older proxies take it for the final status, and the JavaScript SDKs' timeout runs until the final one |
+| **`102 Processing` for the Python SDKs, if no proxy is between** | Built, as a wrapper of hyper's socket |
+
+Each client below sent two whole requests that were queued for 130 s, with a timeout of 60 s or its default. One succeeded, and the other got 503 with "the chain failed: a stage was lost".
+They were OpenAI's SDK, synchronous and asynchronous, Anthropic's, LangChain and LlamaIndex. Other clients still get the error object and a broken body.
+
+## Downloads over several connections
+
+A file was one request, so a hub that limits each connection limited the model. A large range is now read in segments of 4 MiB over six connections, and handed on in order.
+Writing segments at their offsets would need no buffers. But the checksum, the resumable partial file and the scan of a relayed model all need the bytes in order, and stay unchanged this way.
+Each segment retries like the whole file did. Files that download together share the six connections, and a mirror that has never answered with a range gets one.
+
 ## A document's chunks, all at once
 
 Of 1,500 simultaneous embedding requests of one key, 680 got 429, and Open WebUI does not retry.

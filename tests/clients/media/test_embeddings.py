@@ -196,9 +196,14 @@ def test_scores_are_those_of_transformers(reranking_node):
 def test_reranker_reads_the_end_of_a_long_document_or_query(reranking_node):
     query, answer = "What is the name of the office cat?", "The cat that lives in our office is named Biscuit."
     padding = "Train tickets are refunded within two weeks. " * 120
-    for texts in [(query, [padding + answer * 50, padding]), (padding + query, [answer, "Prune the roses in March."])]:
-        (relevant, other), truncated = (compute_logits(reranking_node, *texts, truncate=each) for each in (None, True))
-        assert relevant > max(other, truncated[0]) + 2
+    documents = [padding + answer * 50, padding]
+    (relevant, other), truncated = (
+        compute_logits(reranking_node, query, documents, truncate=each) for each in (None, True)
+    )
+    assert relevant > max(other, *truncated) + 10
+    halves = ["oak " * 400, "cat " * 400]
+    [whole], [first], [second] = (compute_logits(reranking_node, text, [answer]) for text in ["".join(halves), *halves])
+    assert whole == max(first, second) > min(first, second)
     with pytest.raises(openai.BadRequestError, match="documents.1.*maximum context length"):
         rerank_documents(reranking_node, query, [answer, padding], truncate=False)
 

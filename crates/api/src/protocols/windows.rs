@@ -100,7 +100,9 @@ impl<'a> WindowBuilder<'a> {
     pub fn add_pair(&mut self, query: &[u32], document: &[u32]) -> Result<(), ApiError> {
         let (text_length, [first_token, separator]) =
             (self.check_length(3, query.len() + document.len())?, self.tokenizer.get_boundary_tokens());
-        let query_length = (text_length / 2).max(text_length.saturating_sub(document.len()));
+        // As in Transformers, the longer text gets an odd token.
+        let half_length = (text_length + usize::from(query.len() > document.len())) / 2;
+        let query_length = half_length.max(text_length.saturating_sub(document.len()));
         for query in self.split_words(query, query_length, 0) {
             let document_length = text_length - query.len();
             for window in self.split_words(document, document_length, document_length / OVERLAP_DIVISOR) {
