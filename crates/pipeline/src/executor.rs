@@ -276,9 +276,8 @@ impl Executor {
     }
 
     fn forward_audit(&self, fence: Fence, mut audit: Audit) {
-        // The other members of a group would wait forever for a work that was lost on its way to the last.
-        let jobs = self.queue.slots.get(audit.slot as usize).filter(|_| self.get_stage().share.is_last());
-        let jobs = jobs.into_iter().flatten();
+        // Any member of a group counts, since the audit can overtake the work on a member link, which loses nothing.
+        let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
         let sampler = self.slots.get(audit.slot as usize).and_then(|slot| slot.sampler.as_ref());
         audit.is_found |= sampler.is_some_and(SessionSampler::has_unfinished_work);

@@ -95,6 +95,12 @@ fn groups_change_no_output_and_break_no_chain_under_reordering_and_verdicts() {
 }
 
 #[test]
+fn audits_that_overtake_a_work_on_a_slow_member_link_break_no_chain() {
+    let runs = run_groups(SyntheticSpec { layer_count: 4, ..SyntheticSpec::build_small("llama") }, 1041..1042, false);
+    assert!(runs.iter().all(|run| run.link_count == 1), "{runs:?}");
+}
+
+#[test]
 fn groups_change_no_output_under_resets_restarts_and_lost_work() {
     for architecture in ["llama", "qwen3moe"] {
         let runs = run_groups(SyntheticSpec::build_small(architecture), 0..15, true);
