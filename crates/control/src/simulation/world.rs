@@ -46,7 +46,8 @@ pub enum Defect {
 }
 
 struct Event {
-    index: usize,
+    /// A datagram is encrypted for this identity, so a machine whose disk was erased meanwhile cannot read it.
+    node: NodeId,
     /// The process that the input belongs to; `None` for a datagram.
     start_id: Option<u64>,
     input: Input,
@@ -230,9 +231,11 @@ impl World {
         self.tick_count += 1;
         let tick_time = TICK_INTERVAL * self.tick_count;
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= tick_time) {
-            let ((time, _), Event { index, start_id, input }) = entry.remove_entry();
+            let ((time, _), Event { node, start_id, input }) = entry.remove_entry();
             self.now = time;
-            let Some(process) = &mut self.machines[index].process else { continue };
+            let index = get_machine_index(node);
+            let machine = &mut self.machines[index];
+            let Some(process) = machine.process.as_mut().filter(|_| machine.id == node) else { continue };
             match &mut process.held_inputs {
                 _ if start_id.is_some_and(|start_id| start_id != process.start_id) => {}
                 Some(inputs) if start_id.is_none() && inputs.len() >= MAX_HELD_DATAGRAM_COUNT => {}
@@ -410,7 +413,7 @@ impl World {
             let delay = self.draw_delay(Duration::from_micros(link.round_trip_microseconds.into()));
             let is_distant = [from, index].iter().all(|end| self.distant_machines.contains(end));
             let delay = delay + Duration::from_millis(5) * u32::from(is_distant);
-            self.queue_event(delay, Event { index, start_id: None, input: build_input() });
+            self.queue_event(delay, Event { node: to, start_id: None, input: build_input() });
         }
     }
 
@@ -421,7 +424,7 @@ impl World {
 
     fn queue_input(&mut self, index: usize, delay: Duration, input: Input) {
         let start_id = Some(self.get_process(index).start_id);
-        self.queue_event(delay, Event { index, start_id, input });
+        self.queue_event(delay, Event { node: self.machines[index].id, start_id, input });
     }
 
     fn queue_event(&mut self, delay: Duration, event: Event) {
