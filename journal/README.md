@@ -11,6 +11,7 @@ the day; `docs/` has the current ones.
 - [Groups on separate machines](groups-measured.md)
 - [Why a stage in a long chain is slower than its machine](idle-stages.md)
 - [How the members of a group work together](group-execution.md)
+- [The fixed cost of an exchange](group-speed.md)
 - [What an independent check of the finished code found](independent-check.md)
 - [Changed tests of the fixes after aaf55d4e, and their second readers](changed-tests.md)
 

@@ -49,3 +49,35 @@ By itself that is 1 to 4% of a layer at 8,000 positions, and **10% at 32,000.** 
 | Norms and rotations of 2 to 4 rows on several threads | 1.00; the phases themselves halve, from 0.2 ms |
 | Attention tasks of one or two chunks | 0.99 to 1.02 |
 | Waiting threads prefetch 512 KiB instead of 256 | 1.00 |
+
+## What remains
+
+| Ms for each layer on Zen 3, after these changes; the limit | Q, K, V and output | Attention | Experts | Layer | Sum of the limits |
+| --- | --- | --- | --- | --- | --- |
+| 1 row at 8,000 | 1.8; 2.0 | 0.57; 0.37 | 2.6; 2.7 | 5.1 | 5.0 |
+| 4 rows at 8,000 | 2.3; 2.2 | 2.3; 1.6 | 10.6; 10.9 | 15.6 | 14.6 |
+| 4 rows at 32,000 | 2.4; 2.3 | 7.2; 5.1 | 10.9; 11.5 | 21.0 | 18.9 |
+| 16 rows at 8,000 | 4.9; 2.1 | 7.6; 4.9 | 30.3; 30.4 | 43.4 | 37.3 |
+| 128 rows at 4,000 | 29; 17 | 28; 21 | 57; 46 | 117 | 85 |
+| 512 rows at 4,000 | 138; 72 | 132; 93 | 192; 100 | 468 | 265 |
+| The same on Zen 5, before | 35; 23 | 41; 30 | 58; 38 | 140 | 92 |
+
+**Experts read at the limit up to 64 rows, but a pass still costs the sum of its phases.** Attention is bound by arithmetic from two rows on, and the experts depend on its result, so the bus idles meanwhile.
+Against the longer of all reading and all arithmetic, the Zen 3 layer takes 1.16 times as long with 4 rows at 8,000, 1.36 at 32,000, and 1.32 with 16 rows. Only another pass could use that time, since [the caches are too small](group-speed.md).
+
+**Prefill did not become much faster.** Its matrices reach 52% of the multiply loop on AVX2 and 66% on AVX-512, where the scales of Q8_0 [allow 73 and 79%](kernels-real-size.md). Attention reaches 70 to 75%.
+The output head reads its 1 GB at the limit with 1 and 4 rows, and once more for each 12 rows.
+
+## Beside llama.cpp
+
+`synthetic:studio,layers=3` as a GGUF file, on the Zen 3 VM, one run each. The peer is llama.cpp 0.7.0 with its llamafile kernels, and the better of `-fa 0` and `-fa 1`. With three layers, the head is 44% of a token's bytes.
+
+| Tokens/s | layerpool | llama.cpp | Ratio |
+| --- | --- | --- | --- |
+| One process of eight threads: decode at the start; at 4,096 | 33.4; 35.8 | 30.4; 27.3 | 1.10; 1.31 |
+| Prefill of 512 rows at the start; at 4,096 | 536; 389 | 209; 139 | 2.6; 2.8 |
+| `testbed bench`, three hosts of eight cores with 10 Gbit/s, against RPC: one chat | 28.5 | 6.7 | 4.3 |
+| Each of six chats | 10.0 | 6.5 | 1.5 |
+| A prompt of 2,048 tokens | 697 | 163 | 4.3 |
+
+The hosts share one bus of 100 GB/s. Our eight answers there equal the reference. A step over RPC took 150 ms with one chat and with six, where one process takes 33. We did not find that fixed cost, so the 4.3 for one chat may flatter us.
