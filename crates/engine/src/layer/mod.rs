@@ -13,6 +13,7 @@ mod grouped_query;
 pub(crate) mod indexer;
 mod key_pools;
 mod latent;
+mod prefetch;
 pub(crate) mod rope;
 mod routing;
 mod row_history;
