@@ -238,13 +238,6 @@ impl StageModel {
         total.add_to_residuals(pool, &mut rows, self.layers.config.get_residual_width())
     }
 
-    /// Reads a further small part of the weights of a block into the cache. It only affects speed. Call it with a
-    /// `step_index` from zero until it returns false.
-    pub fn prefetch_block(&self, pool: &mut ComputePool, layer: u32, block: Block, step_index: usize) -> bool {
-        let entry = layer.checked_sub(self.layer_range.start).and_then(|index| self.layers.layers.get(index as usize));
-        entry.is_some_and(|(layer, shard)| layer.prefetch_block(pool, &shard.weights, block, step_index))
-    }
-
     fn run_pass(
         &mut self,
         pool: &mut ComputePool,

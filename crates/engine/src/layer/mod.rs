@@ -13,7 +13,6 @@ mod grouped_query;
 pub(crate) mod indexer;
 mod key_pools;
 mod latent;
-mod prefetch;
 pub(crate) mod rope;
 mod routing;
 mod row_history;

@@ -24,10 +24,6 @@ const BUSY_SPIN_DURATION: Duration = Duration::from_millis(30);
 /// Drafts reach slower stages at short intervals too, but a wake-up costs those less than 2%.
 const MAX_SPINNING_STAGE_TIME: Duration = Duration::from_millis(10);
 
-/// In polls of the command queue. A poll of the members takes a system call for each, and a spinning thread that took
-/// long between two readings of its clock would conclude that it had lost its core.
-const MEMBER_POLL_INTERVAL: u32 = 32;
-
 pub type ExecutorId = u64;
 
 #[allow(clippy::large_enum_variant, reason = "nearly all commands are works, which a box would make allocate")]
@@ -145,16 +141,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
             if executors.values().any(|executor| executor.has_exchanges()) && !throttle.is_limiting() {
                 pool.set_spin_duration(BUSY_SPIN_DURATION);
             }
-            first_command = commands.try_recv().ok();
-            while first_command.is_none() && executors.values_mut().any(|executor| executor.prefetch_weights(&mut pool))
-            {
-                executors.values().for_each(|executor| executor.poll_members());
-                first_command = commands.try_recv().ok();
-            }
             let poll_members = || executors.values().for_each(|executor| executor.poll_members());
-            let Some(command) = wait_for_command(&mut pool, commands, first_command, may_spin, poll_members) else {
-                return;
-            };
+            let Some(command) = wait_for_command(&mut pool, commands, may_spin, poll_members) else { return };
             first_command = Some(command);
         }
         for command in first_command.into_iter().chain(commands.try_iter()) {
@@ -211,20 +199,12 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
 fn wait_for_command(
     pool: &mut ComputePool,
     commands: &mpsc::Receiver<Command>,
-    ready_command: Option<Command>,
     may_spin: bool,
     poll_members: impl Fn(),
 ) -> Option<Command> {
     let started_at = Instant::now();
-    let mut poll_count = 0_u32;
-    let poll_command = || {
-        poll_count = poll_count.wrapping_add(1);
-        if poll_count.is_multiple_of(MEMBER_POLL_INTERVAL) {
-            poll_members();
-        }
-        commands.try_recv().ok()
-    };
-    let command = ready_command.or_else(|| pool.spin_for_value(poll_command)).or_else(|| commands.recv().ok())?;
+    let poll_command = || commands.try_recv().inspect_err(|_| poll_members()).ok();
+    let command = pool.spin_for_value(poll_command).or_else(|| commands.recv().ok())?;
     let expects_work = matches!(
         command,
         Command::Execute(_, ExecutorCommand::Submit(_) | ExecutorCommand::ApplyVerdict(_))

@@ -17,8 +17,6 @@ pub(super) struct Group {
     exchanges: Exchanges<Contribution>,
     /// Each with its sender's stage index and its arrival time. Adding them is a step, and counts as busy time.
     inbox: VecDeque<(usize, Bytes, Instant)>,
-    /// The calls of `prefetch_weights` since the latest block.
-    prefetch_step_count: usize,
 }
 
 impl Group {
@@ -30,7 +28,6 @@ impl Group {
             stage_indexes,
             exchanges: Exchanges::new(member_index, member_count, first_pass_index, chain.get_max_session_count()),
             inbox: VecDeque::new(),
-            prefetch_step_count: 0,
         })
     }
 
@@ -102,14 +99,6 @@ impl Executor {
         }
     }
 
-    /// Call this while the thread has no work. Returns whether a further call may help the next block of a decode job.
-    pub(super) fn prefetch_weights(&mut self, pool: &mut ComputePool) -> bool {
-        let Some((group, job)) = self.group.as_mut().zip(self.queue.find_exchanging_decode_job()) else { return false };
-        let (layer, block) = (job.work.next_layer, Block::ALL[job.block_index as usize]);
-        group.prefetch_step_count += 1;
-        self.resources.model.prefetch_block(pool, layer, block, group.prefetch_step_count - 1)
-    }
-
     pub(super) fn add_received_payloads(&mut self, pool: &mut ComputePool) -> Result<(), Violation> {
         while let Some(Group { stage_indexes, exchanges, inbox }) = &mut self.group
             && let Some((stage_index, payload, received_at)) = inbox.pop_front()
@@ -129,7 +118,6 @@ impl Executor {
     ) -> Result<(), Violation> {
         let (indexes, now) = (self.queue.locate_jobs(batch), self.context.get_time());
         let keys = Vec::from_iter(indexes.into_iter().map(|(slot, index)| self.queue.slots[slot][index].get_key()));
-        self.group.iter_mut().for_each(|group| group.prefetch_step_count = 0);
         let finished_jobs = self.queue.finish_layer(batch, now);
         assert!(finished_jobs.is_empty(), "a job leaves a group only after an exchange");
         let member_count = self.chain.locate_group(self.stage_index).len();

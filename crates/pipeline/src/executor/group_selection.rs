@@ -51,10 +51,8 @@ impl JobQueue {
         self.slots.iter().flatten().any(Job::is_exchanging)
     }
 
-    /// The one that is furthest ahead, and so probably runs next.
-    pub(super) fn find_exchanging_decode_job(&self) -> Option<&Job> {
-        let jobs = self.slots.iter().flatten().filter(|job| job.is_exchanging() && job.work.is_decode());
-        jobs.max_by_key(|job| self.get_pass_index(job))
+    pub fn is_decode_exchanging(&self) -> bool {
+        self.slots.iter().flatten().any(|job| job.is_exchanging() && job.work.is_decode())
     }
 
     /// Another member has computed the next block of the job. Repeat this after `push_job` if it came before.

@@ -28,7 +28,7 @@ impl Executor {
             Some(Step::StartBackground(batch)) => self.start_background_batch(pool, &batch)?,
             Some(Step::ContinueBackground) => {
                 self.context.run_background_tasks(pool, BACKGROUND_POLL_INTERVAL.max(other_stage_time));
-                if self.queue.find_exchanging_decode_job().is_some() {
+                if self.queue.is_decode_exchanging() {
                     self.context.poll_members();
                 }
                 self.speed_meter.lock().record_time(self.measure_time_since(started_at));
