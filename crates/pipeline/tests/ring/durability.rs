@@ -262,6 +262,33 @@ async fn partial_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_be
     assert!(stored_pages[0] == stored_pages[1]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replayed_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_before() {
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &[(0, 0), (1, 2), (2, 3)]);
+    let chain = Arc::new(Chain { context_tokens: 128, ..Chain::clone(&chain) });
+    let (_stages, store) = (cluster.start_chain(&chain), cluster.page_services[1].get_store());
+    let (share, request) = (layerpool_types::Share::WHOLE, make_request(&mut random, &[], 70, 1));
+    let model = StageModel::new(cluster.model.get_header(), 2..3, share, cluster.shards.clone(), 1).unwrap();
+    let sections = cluster.profile.list_page_sections(2..3, share);
+    let compute_page = async || {
+        collect_outcome(cluster.submit_request(0, &request)).await;
+        let key = cluster.wait_until_stored(&chain, &request.prompt).await;
+        let mut bytes = vec![0; sections.len() * model.get_section_bytes()];
+        assert!(store.read_page(&key, sections.clone(), &mut bytes).is_empty());
+        bytes
+    };
+    let expected = compute_page().await;
+    for _ in 0..4 {
+        let other = GenerationRequest { cache_scope: CacheScope([1; 32]), ..make_request(&mut random, &[], 127, 1) };
+        collect_outcome(cluster.submit_request(0, &other)).await;
+    }
+    [0, u64::MAX].into_iter().for_each(|budget_bytes| store.set_budget(budget_bytes));
+    assert!(compute_page().await == expected);
+    assert!(cluster.page_services[0].get_status().hits.replayed_tokens > 64);
+}
+
 /// No stage runs, so every attempt fails at once, like one that began just before the chain's return.
 #[tokio::test(start_paused = true)]
 async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
