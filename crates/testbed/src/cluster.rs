@@ -88,6 +88,13 @@ impl Cluster {
         Ok(Self { nodes, options: options.clone(), testbed: testbed.clone() })
     }
 
+    /// Makes the nodes report disks that are too slow to read experts from. Call it before they start.
+    pub fn prevent_paging(&mut self) {
+        for node in &mut self.nodes {
+            node.environment.push(("LAYERPOOL_DISK_READ_RATE".to_owned(), "1000".to_owned()));
+        }
+    }
+
     /// Starts the first node, gives its join code to the other nodes, and returns that code.
     pub async fn start_creator(&mut self) -> Result<String> {
         let creator = &mut self.nodes[0];

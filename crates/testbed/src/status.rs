@@ -138,6 +138,10 @@ impl ClusterStatus {
         self.list_serving_chains().map(|chain| chain.slot_count).sum()
     }
 
+    pub fn sum_on_disk_bytes(&self) -> u64 {
+        self.list_serving_chains().flat_map(|chain| &chain.stages).map(|stage| stage.on_disk_bytes).sum()
+    }
+
     pub fn find_serving_drafter(&self) -> Option<&DrafterStatus> {
         self.draft.as_ref()?.drafters.iter().find(|drafter| drafter.state == "serving")
     }

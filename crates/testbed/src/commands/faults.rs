@@ -31,7 +31,7 @@ pub struct FaultsOptions {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "mixed,tight,replicas,triple,mixed,wireless,spacious,pair,mixed,single"
+        default_value = "mixed,tight,replicas,triple,mixed,wireless,spacious,pair,mixed,single,short"
     )]
     topologies: Vec<Topology>,
 }

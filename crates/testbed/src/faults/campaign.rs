@@ -88,11 +88,14 @@ pub async fn run_campaign(
     counts: &mut BTreeMap<String, usize>,
 ) -> Result<()> {
     let default_kinds = if options.has_model_changes { &MODEL_CHANGE_KINDS } else { FaultKind::value_variants() };
-    let kinds = if options.kinds.is_empty() { default_kinds } else { &options.kinds };
+    let mut kinds = Vec::from(if options.kinds.is_empty() { default_kinds } else { &options.kinds });
     if kinds.contains(&FaultKind::ClockJump) {
         harness.enable_clock_jumps()?;
     }
     let mut status = harness.form_cluster().await?;
+    if options.kinds.is_empty() && status.sum_on_disk_bytes() == 0 {
+        kinds.retain(|kind| !kind.targets_expert_reads());
+    }
     let mut model_changes =
         options.has_model_changes.then(|| ModelChanges::start_changes(harness, &status)).transpose()?;
     if model_changes.is_none() {

@@ -210,11 +210,14 @@ impl Checker<'_> {
         }
     }
 
-    /// Chains on one host share the weights of the layers of which they have equal shares.
+    /// Chains on one host share the weights of the layers of which they have equal shares, with the newest chain's
+    /// cache of experts.
     fn check_budgets(&mut self, chains: &[&ChainStatus], budgets: &BTreeMap<String, u64>) {
         let mut assigned_bytes: BTreeMap<&str, u64> = BTreeMap::new();
         let mut counted_layers = BTreeSet::new();
-        for stage in chains.iter().flat_map(|chain| &chain.stages) {
+        let mut newest_first = Vec::from(chains);
+        newest_first.sort_by_key(|chain| std::cmp::Reverse(chain.epoch));
+        for stage in newest_first.iter().flat_map(|chain| &chain.stages) {
             let host = get_host_name(&stage.node);
             let new_layer_count =
                 stage.get_layers().filter(|&layer| counted_layers.insert((host, layer, stage.share))).count() as u64;

@@ -122,6 +122,39 @@ impl Disk {
     }
 }
 
+/// The shard files of a data directory, each replaced by a link to a named pipe or to itself.
+pub struct HiddenShards {
+    /// Has a hard link to each file.
+    directory: PathBuf,
+    paths: Vec<PathBuf>,
+}
+
+impl HiddenShards {
+    /// Opening a file then hangs if `is_stalled`, and otherwise fails with an error that says nothing of its contents.
+    pub fn hide_files(data_directory: &Path, is_stalled: bool) -> Result<Self> {
+        let (directory, mut paths) = (data_directory.with_file_name("hidden"), list_shard_files(data_directory));
+        std::fs::create_dir(&directory)?;
+        let (pipe_path, link_path) = (directory.join("pipe"), directory.join("link"));
+        run_to_completion(Command::new("mkfifo").arg(&pipe_path))?;
+        // The node may delete a file meanwhile.
+        paths.retain(|path| std::fs::hard_link(path, directory.join(path.file_name().unwrap_or_default())).is_ok());
+        for path in &paths {
+            std::os::unix::fs::symlink(if is_stalled { &pipe_path } else { path }, &link_path)?;
+            std::fs::rename(&link_path, path)?;
+        }
+        Ok(Self { directory, paths })
+    }
+
+    /// The calls that hang then fail.
+    pub fn restore_files(self) -> Result<()> {
+        for path in self.paths.iter().filter(|path| path.is_symlink()) {
+            std::fs::rename(self.directory.join(path.file_name().unwrap_or_default()), path)?;
+        }
+        let _pipe = File::options().read(true).write(true).open(self.directory.join("pipe"))?;
+        Ok(std::fs::remove_dir_all(&self.directory)?)
+    }
+}
+
 /// Replaces the directory `destination` with a copy of `source`, which a later power loss does not undo.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     if destination.exists() {

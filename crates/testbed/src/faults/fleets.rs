@@ -42,6 +42,8 @@ pub enum Topology {
     NeededLaptops,
     /// Four nodes that each hold most of the model, and so two chains' stages
     Large,
+    /// Three wired nodes that are a fifth short, and so keep experts on disk
+    Short,
     /// The 14 machines of the studio
     Studio,
 }
@@ -83,6 +85,7 @@ impl Topology {
                 fleet
             }
             Self::Large => build_fleet(4, WIRED_LINK, 0, 90)?,
+            Self::Short => build_fleet(3, WIRED_LINK, 0, 26)?,
             Self::Studio => Fleet::load_studio(),
         };
         let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;

@@ -1,6 +1,6 @@
 //! The faults, and how each is undone.
 
-use super::disk::{copy_directory, list_page_files, list_shard_files};
+use super::disk::{HiddenShards, copy_directory, list_page_files, list_shard_files};
 use super::harness::Harness;
 use crate::{Network, Node, run_to_completion};
 use anyhow::{Context, Result, ensure};
@@ -51,6 +51,12 @@ pub enum FaultKind {
     SmallerMemory,
     /// `layerpool pause`, then `layerpool resume`
     OwnerPause,
+    /// A third each of the running node's shard files are overwritten, truncated and deleted
+    DamagedLiveShards,
+    /// Reads of the running node's shard files hang
+    StalledShards,
+    /// They fail
+    UnreadableShards,
 }
 
 /// A fault that is in force.
@@ -58,9 +64,15 @@ pub struct ActiveFault {
     kind: FaultKind,
     pub node_index: usize,
     copy: Option<Node>,
+    hidden_shards: Option<HiddenShards>,
 }
 
 impl FaultKind {
+    /// Whether it leaves a node unaffected that has all its weights in memory.
+    pub fn targets_expert_reads(self) -> bool {
+        matches!(self, Self::DamagedLiveShards | Self::StalledShards | Self::UnreadableShards)
+    }
+
     /// Whether the node keeps answering with a current view of the cluster.
     pub fn leaves_node_reachable(self) -> bool {
         matches!(
@@ -71,7 +83,7 @@ impl FaultKind {
                 | Self::SmallerMemory
                 | Self::CorruptShard
                 | Self::CorruptPages
-        )
+        ) || self.targets_expert_reads()
     }
 }
 
@@ -102,7 +114,7 @@ impl Harness {
         let network = testbed.get_network()?;
         let host_index = self.cluster.nodes[node_index].host_index;
         let other_hosts: Vec<_> = (0..testbed.fleet.machines.len()).filter(|&index| index != host_index).collect();
-        let mut copy = None;
+        let (mut copy, mut hidden_shards) = (None, None);
         match kind {
             FaultKind::Kill => self.kill_node(node_index),
             FaultKind::PowerLoss => self.cut_power(&[node_index])?,
@@ -156,6 +168,11 @@ impl Harness {
                 set_clock_offset(&self.cluster.nodes[node_index], offset_seconds)?;
             }
             FaultKind::OwnerPause => drop(self.cluster.nodes[node_index].run_cli(&["pause"])?),
+            FaultKind::DamagedLiveShards => self.damage_all_shards(node_index)?,
+            FaultKind::StalledShards | FaultKind::UnreadableShards => {
+                let directory = &self.cluster.nodes[node_index].data_directory;
+                hidden_shards = Some(HiddenShards::hide_files(directory, kind == FaultKind::StalledShards)?);
+            }
             FaultKind::CopiedDirectory => copy = Some(self.start_copy(node_index)?),
             FaultKind::SmallerMemory => {
                 let share = self.random.random_range(0.2..0.8);
@@ -163,11 +180,11 @@ impl Harness {
                 self.restart_with_budget(node_index, budget_bytes).await?;
             }
         }
-        Ok(ActiveFault { kind, node_index, copy })
+        Ok(ActiveFault { kind, node_index, copy, hidden_shards })
     }
 
     pub async fn undo_fault(&mut self, fault: ActiveFault) -> Result<()> {
-        let ActiveFault { kind, node_index, copy } = fault;
+        let ActiveFault { kind, node_index, copy, hidden_shards } = fault;
         self.add_note(format!("undo {kind:?} on {}", self.get_host_name(node_index)));
         match kind {
             FaultKind::Kill | FaultKind::PowerLoss | FaultKind::EmptyDisk | FaultKind::OldDisk => {
@@ -184,6 +201,9 @@ impl Harness {
                 self.testbed.get_network()?.heal_partitions()
             }
             FaultKind::AddressChange | FaultKind::CorruptShard | FaultKind::CorruptPages => Ok(()),
+            FaultKind::DamagedLiveShards | FaultKind::StalledShards | FaultKind::UnreadableShards => {
+                hidden_shards.map_or(Ok(()), HiddenShards::restore_files)
+            }
             FaultKind::FullDisk => self.get_disk(node_index).free_space(),
             FaultKind::ClockJump => set_clock_offset(&self.cluster.nodes[node_index], 0),
             FaultKind::CopiedDirectory => {
@@ -228,6 +248,20 @@ impl Harness {
                 _ => bytes.iter_mut().skip(offset).take(1).for_each(|byte| *byte ^= 0x40),
             }
             std::fs::write(path, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The node may delete or replace any file meanwhile.
+    fn damage_all_shards(&mut self, node_index: usize) -> Result<()> {
+        for (index, path) in list_shard_files(&self.cluster.nodes[node_index].data_directory).iter().enumerate() {
+            let Ok(mut file) = std::fs::File::options().write(true).open(path) else { continue };
+            let byte_count = file.metadata()?.len();
+            match index % 3 {
+                0 => std::io::Write::write_all(&mut file, &vec![0x11; byte_count as usize])?,
+                1 => file.set_len(self.random.random_range(0..byte_count.max(1)))?,
+                _ => _ = std::fs::remove_file(path),
+            }
         }
         Ok(())
     }

@@ -89,6 +89,27 @@ pub async fn check_memory_limits(options: &PlacementOptions) -> Result<()> {
     cluster.check_processes()
 }
 
+/// The experts borrow the KV's memory at first, and have to return all of it.
+pub async fn check_paged_memory(options: &PlacementOptions) -> Result<()> {
+    let (mut cluster, chain) = limit_memory(options).start_groups(&[("node", 2, 0.375, 4, FAST_CABLE)]).await?;
+    let stage = chain.stages.iter().max_by_key(|stage| stage.on_disk_bytes).context("the chain has no stage")?;
+    let endpoint = cluster.nodes[cluster.find_node(&stage.node)?].endpoint.clone();
+    let fetch_on_disk_bytes = async || {
+        let experts = endpoint.fetch_status().await?.local.experts;
+        anyhow::Ok(experts.total_bytes - experts.capacity_bytes)
+    };
+    let (initial_bytes, start_time) = (fetch_on_disk_bytes().await?, Instant::now());
+    print_memory(&mut cluster)?;
+    let request_count = fill_contexts(&cluster, 1).await?.len();
+    let sizes = [initial_bytes, stage.on_disk_bytes, fetch_on_disk_bytes().await?];
+    let [initial_size, planned_size, final_size] = sizes.map(format_size);
+    println!("  {request_count} requests filled their contexts in {:.0?}", start_time.elapsed());
+    println!("  {} had {initial_size} on disk at first, and then {final_size}; planned: {planned_size}", stage.node);
+    print_memory(&mut cluster)?;
+    ensure!(sizes[0] < sizes[1] && sizes[1] <= sizes[2], "the experts did not borrow and return the KV's memory");
+    cluster.check_processes()
+}
+
 /// `tail` keeps an unfinished line in memory. It runs in a member's cgroup and grows by 1% of the limit each second,
 /// to 70% of it, which fits only after the node has freed its layers.
 pub async fn check_memory_pressure(options: &PlacementOptions) -> Result<()> {

@@ -38,6 +38,8 @@ pub enum PlacementCase {
     Transfer,
     /// Full contexts under kernel-enforced limits, through a replan (for synthetic:micro)
     Memory,
+    /// Full contexts under kernel-enforced limits on two nodes that are 25% short (for a mixture of experts)
+    PagedMemory,
     /// The owner's program fills a node's memory
     Pressure,
     /// 15 minutes on Wi-Fi whose rate swings tenfold
@@ -79,6 +81,7 @@ impl PlacementCase {
             Self::Traps => quality::check_traps(options).await,
             Self::Transfer => transfer::check_transfer(options).await,
             Self::Memory => memory::check_memory_limits(options).await,
+            Self::PagedMemory => memory::check_paged_memory(options).await,
             Self::Pressure => memory::check_memory_pressure(options).await,
             Self::Noise => replans::check_noise(options).await,
             Self::CollapsedLink => replans::check_collapsed_link(options).await,

@@ -21,6 +21,8 @@ fn prepare_cluster(budgets: &[u64]) -> Result<Cluster> {
     let testbed = Testbed::create_uniform(budgets.len(), "1 GB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..budgets.len())?;
     cluster.nodes.iter_mut().zip(budgets).for_each(|(node, budget_bytes)| node.budget_bytes = *budget_bytes);
+    // One node of a pair would otherwise replace the chain.
+    cluster.prevent_paging();
     Ok(cluster)
 }
 

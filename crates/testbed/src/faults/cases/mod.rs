@@ -4,6 +4,7 @@ mod change_faults;
 mod clients;
 mod disks;
 mod durability;
+mod experts;
 mod isolation;
 mod maintenance;
 mod outages;
@@ -19,6 +20,7 @@ use super::{FaultKind, Harness, Topology, changes::PlanChange};
 use crate::load::RequestRecord;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
+use experts::{Obstacle, disturb_expert_reads};
 use paths::PathFault;
 use short_outages::{OUTAGE_SECONDS, outlast_outages, outlast_outages_beside_spare};
 use slow_stages::Slowdown;
@@ -143,6 +145,20 @@ pub enum Case {
     SlowFetch,
     /// Status names a disk that fills up during a fetch, and no plans loop
     FullDiskFetch,
+    /// A pool that is a fifth short serves all slots with experts on disk, until a further machine joins
+    ShortPool,
+    /// No stream fails when the shards from which a stage reads experts are damaged, truncated and deleted
+    DamagedExperts,
+    /// Status names a stage whose reads of experts hang
+    StalledExperts,
+    /// The same when they fail
+    UnreadableExperts,
+    /// A pool that is short for a dense model reports the missing memory
+    ShortPoolDenseModel,
+    /// The same when its disks are too slow for experts
+    ShortPoolSlowDisks,
+    /// The same when they are too small
+    ShortPoolSmallDisks,
     /// Full CPU load with shaky Wi-Fi for --soak-minutes; not run unless named
     Soak,
 }
@@ -176,6 +192,8 @@ impl Case {
             Self::FetchLargePacketLoss | Self::SlowFetch => Topology::Triple,
             Self::FullDiskFetch => Topology::Pair,
             Self::LaptopsLeave | Self::EveningFailure | Self::EveningTakeover | Self::Soak => Topology::Studio,
+            Self::ShortPool | Self::DamagedExperts | Self::StalledExperts | Self::UnreadableExperts => Topology::Short,
+            Self::ShortPoolDenseModel | Self::ShortPoolSlowDisks | Self::ShortPoolSmallDisks => Topology::Short,
         }
     }
 
@@ -278,6 +296,13 @@ impl Case {
             Self::FetchLargePacketLoss => paths::degrade_fetch_path(harness, PathFault::DroppedLargePackets).await,
             Self::SlowFetch => paths::degrade_fetch_path(harness, PathFault::LowRate).await,
             Self::FullDiskFetch => disks::fill_disk_during_fetch(harness).await,
+            Self::ShortPool => experts::serve_short_pool(harness).await,
+            Self::DamagedExperts => disturb_expert_reads(harness, FaultKind::DamagedLiveShards, None).await,
+            Self::StalledExperts => disturb_expert_reads(harness, FaultKind::StalledShards, Some("disk")).await,
+            Self::UnreadableExperts => disturb_expert_reads(harness, FaultKind::UnreadableShards, Some("read")).await,
+            Self::ShortPoolDenseModel => experts::report_shortfall(harness, Obstacle::DenseModel).await,
+            Self::ShortPoolSlowDisks => experts::report_shortfall(harness, Obstacle::SlowDisks).await,
+            Self::ShortPoolSmallDisks => experts::report_shortfall(harness, Obstacle::SmallDisks).await,
             Self::Soak => soak::run_soak(harness, soak_duration).await,
         }
     }
