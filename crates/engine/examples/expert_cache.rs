@@ -39,7 +39,7 @@ struct Options {
     #[arg(long, value_delimiter = ',', default_value = "10,25", num_args = 0..)]
     short: Vec<u64>,
     /// Each batch as SESSIONSxROWS.
-    #[arg(long, value_delimiter = ',', default_value = "1x1,6x1,1x256,1x512", value_parser = parse_batch)]
+    #[arg(long, value_delimiter = ',', default_value = "1x1,6x1,1x256", value_parser = parse_batch)]
     batches: Vec<(usize, usize)>,
     /// Seconds for each case, after a quarter as many to warm the caches.
     #[arg(long, default_value_t = 8.0)]
@@ -142,7 +142,9 @@ fn main() -> Result<()> {
         let source = ExpertSource { open_range: open_range.clone(), reader: reader.clone(), on_disk_bytes: 0 };
         anyhow::Ok(Arc::new(load_pinned_weights(header, (key, Share::WHOLE), isa, &*open_range, source)?))
     };
+    let fill_pause = reader.pause_fills();
     let shards = keys.iter().map(load_pinned).collect::<Result<Vec<_>>>()?;
+    drop(fill_pause);
     println!("The pinned weights took {:.2} s.", start_time.elapsed().as_secs_f64());
     while sum_statuses(&shards).resident_bytes < sum_statuses(&shards).total_bytes {
         std::thread::sleep(Duration::from_millis(10));

@@ -25,6 +25,12 @@ impl StoreError {
         matches!(self, Self::File { error, .. } | Self::Io(error) if error.kind() == std::io::ErrorKind::StorageFull)
     }
 
+    /// For a shard that was fetched. As after a failed verification, `InvalidData` means that another fetch helps.
+    pub fn into_read_error(self) -> io::Error {
+        let kind = if matches!(self, Self::Missing { .. }) { io::ErrorKind::InvalidData } else { io::ErrorKind::Other };
+        io::Error::new(kind, self)
+    }
+
     pub(crate) fn for_path(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         |error| Self::File { path: path.into(), error }
     }

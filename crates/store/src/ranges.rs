@@ -65,10 +65,7 @@ impl ShareRanges {
     /// `InvalidData` error, fetch the shard again. Blocks, and so does the reader.
     pub fn open_range(self: &Arc<Self>, range: Range<u64>) -> io::Result<Box<dyn Read>> {
         let shard = self.choose_shard();
-        let data = self.store.open_data(&shard).map_err(|error| match error {
-            StoreError::Missing { .. } => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => io::Error::other(error),
-        })?;
+        let data = self.store.open_data(&shard).map_err(StoreError::into_read_error)?;
         let path = self.store.get_path(shard.get_hash(), FileState::Complete);
         let file = matches!(data, ShardData::File(_)).then(|| UncachedFile::open_path(&path)).transpose()?;
         let is_contiguous = self.share.is_whole() || shard.get_hash() != self.shard.get_hash();

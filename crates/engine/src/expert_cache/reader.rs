@@ -35,7 +35,7 @@ struct Queues {
     /// Those that may have free slots.
     filling_caches: VecDeque<Weak<ExpertCache>>,
     thread_count: usize,
-    /// The running jobs that a pass waits for, and the others.
+    /// The running jobs that a pass waits for, with the pauses of fills, and the other running jobs.
     running_counts: [usize; 2],
 }
 
@@ -50,6 +50,25 @@ impl ExpertReader {
         let (progress_count, queues, job_signal) = Default::default();
         let (max_thread_count, notify_change) = (max_thread_count.max(2), Box::new(notify_change));
         Arc::new(Self { max_thread_count, stall_timeout, notify_change, progress_count, queues, job_signal })
+    }
+
+    /// Starts no read that only fills a cache until the result is dropped, so that pinned weights get the whole disk.
+    pub fn pause_fills(self: &Arc<Self>) -> impl Send + use<> {
+        struct FillPause(Arc<ExpertReader>);
+        impl Drop for FillPause {
+            fn drop(&mut self) {
+                self.0.end_urgent_read(self.0.queues.lock());
+            }
+        }
+        self.queues.lock().running_counts[0] += 1;
+        FillPause(self.clone())
+    }
+
+    fn end_urgent_read(self: &Arc<Self>, mut queues: MutexGuard<Queues>) {
+        queues.running_counts[0] -= 1;
+        if queues.running_counts[0] == 0 && queues.has_fill_work() {
+            self.wake_threads(queues, self.max_thread_count / 2);
+        }
     }
 
     pub(super) fn get_progress_count(&self) -> u64 {
@@ -96,6 +115,8 @@ impl ExpertReader {
 
     fn run_jobs(self: Arc<Self>) {
         _ = layerpool_platform::lower_thread_priority();
+        // A read otherwise starts only once the compute threads have finished the resident experts.
+        layerpool_platform::request_short_time_slices();
         let (mut queues, mut buffer) = (self.queues.lock(), Vec::new());
         loop {
             // A miss gets the whole disk, and always finds a thread.
@@ -105,10 +126,11 @@ impl ExpertReader {
                 let index = usize::from(index == ReadPriority::Fill as usize);
                 queues.running_counts[index] += 1;
                 MutexGuard::unlocked(&mut queues, || job.run_read(&self, &mut buffer));
-                queues.running_counts[index] -= 1;
-                if queues.running_counts[0] == 0 && index == 0 && queues.has_fill_work() {
-                    self.wake_threads(queues, self.max_thread_count / 2);
+                if index == 0 {
+                    self.end_urgent_read(queues);
                     queues = self.queues.lock();
+                } else {
+                    queues.running_counts[1] -= 1;
                 }
             } else if let Some(cache) = may_fill.then(|| queues.filling_caches.pop_front()).flatten() {
                 let list_jobs = || cache.upgrade().map(|cache| cache.start_fill_read()).unwrap_or_default();

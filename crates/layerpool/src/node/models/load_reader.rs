@@ -29,7 +29,10 @@ impl ShardSupply {
         cancellation: CancellationToken,
     ) -> io::Result<impl Read + use<>> {
         let store = self.store.clone();
-        LoadReader::start_thread(move || store.open_share(model, key, part).map_err(io::Error::other), cancellation)
+        LoadReader::start_thread(
+            move || store.open_share(model, key, part).map_err(layerpool_store::StoreError::into_read_error),
+            cancellation,
+        )
     }
 }
 

@@ -118,11 +118,12 @@ impl ShardSupply {
             }
             let store = self.store.clone();
             let verify_shard = move || {
-                let mut reader = store.open_shard(model, ShardKey::Metadata)?;
-                anyhow::Ok(std::io::copy(&mut reader, &mut std::io::sink()))
+                let reader =
+                    store.open_shard(model, ShardKey::Metadata).map_err(layerpool_store::StoreError::into_read_error);
+                std::io::copy(&mut reader?, &mut std::io::sink())
             };
-            let byte_count = match tokio::task::spawn_blocking(verify_shard).await?? {
-                // The store has dropped the corrupt shard.
+            let byte_count = match tokio::task::spawn_blocking(verify_shard).await? {
+                // The store has dropped the corrupt or deleted shard.
                 Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
                 byte_count => byte_count? as usize,
             };

@@ -90,7 +90,9 @@ impl Attempt {
             error.downcast_ref(),
             Some(EngineError::ShardRead { source, .. }) if source.kind() == io::ErrorKind::InvalidData
         );
-        self.events.send_event(Event::Failed { reason: format!("{error:#}"), is_corrupt_shard });
+        // An `EngineError` includes its cause.
+        let reason = error.downcast_ref().map_or_else(|| format!("{error:#}"), EngineError::to_string);
+        self.events.send_event(Event::Failed { reason, is_corrupt_shard });
     }
 
     async fn load_and_serve(&mut self, effects: &mut Effects) -> anyhow::Result<Infallible> {
@@ -187,7 +189,7 @@ impl Attempt {
     async fn load_shards(&self, header: &Arc<ModelHeader>) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
         let (memory, model) = (self.get_memory()?, self.assignment.chain.model);
         let cancellation = CancellationToken::new();
-        let _cancellation_guard = cancellation.drop_guard_ref();
+        let _guards = (cancellation.drop_guard_ref(), self.worker.experts.reader.pause_fills());
         let load_resident = |index: usize| {
             let (worker, header, memory) = (self.worker.clone(), header.clone(), memory.clone());
             let (cancellation, may_page) = (cancellation.clone(), self.assignment.id != TaskId::Drafter);

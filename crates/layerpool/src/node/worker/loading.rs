@@ -20,7 +20,7 @@ const READ_THREADS_PER_LOAD_THREAD: usize = 4;
 
 /// The threads that read this node's experts.
 pub struct ExpertReads {
-    reader: Arc<ExpertReader>,
+    pub(super) reader: Arc<ExpertReader>,
     /// Changes when a cache has failed or is full.
     changes: watch::Receiver<()>,
 }

@@ -230,7 +230,9 @@ impl Case {
         for node in &mut harness.cluster.nodes {
             node.extra_arguments
                 .extend(self.get_extra_session_count().map(|count| format!("--extra-sessions={count}")));
-            node.environment.extend(self.needs_fewer_slots().then(|| ("LAYERPOOL_DISK_READ_RATE".into(), "0".into())));
+        }
+        if self.needs_fewer_slots() {
+            harness.cluster.prevent_paging();
         }
         match self {
             Self::KilledStage => stage_failures::time_stream_moves(harness, FaultKind::Kill, 1.0).await,

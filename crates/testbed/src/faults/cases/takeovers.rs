@@ -158,9 +158,6 @@ pub async fn remove_wireless_stages(harness: &mut Harness, is_at_peak: bool) -> 
 
 /// The other wired machines have no memory for the model, even with one slot.
 pub async fn lose_workstation_without_laptops(harness: &mut Harness) -> Result<String> {
-    let sum_on_disk_bytes = |status: &ClusterStatus| -> u64 {
-        status.list_serving_chains().flat_map(|chain| &chain.stages).map(|stage| stage.on_disk_bytes).sum()
-    };
     harness.form_settled_cluster().await?;
     let (wired, laptops) = split_wired_nodes(harness);
     let is_workstation = |index: &usize| harness.get_host_name(*index).starts_with("workstation");
@@ -173,7 +170,7 @@ pub async fn lose_workstation_without_laptops(harness: &mut Harness) -> Result<S
     harness.monitor_nodes(WARM_UP_DURATION).await?;
     let fault = harness.inject_fault(FaultKind::Kill, target, target).await?;
     let status = harness.wait_until_replaced(&[target]).await?;
-    let on_disk_bytes = sum_on_disk_bytes(&status);
+    let on_disk_bytes = status.sum_on_disk_bytes();
     ensure!(
         on_disk_bytes > 0 && status.count_serving_slots() == harness.get_session_count(),
         "expected all slots with experts on disk: {}",
@@ -181,7 +178,7 @@ pub async fn lose_workstation_without_laptops(harness: &mut Harness) -> Result<S
     );
     harness.monitor_nodes(WARM_UP_DURATION).await?;
     harness.undo_fault(fault).await?;
-    let is_resident = |status: &ClusterStatus| status.count_serving_slots() > 0 && sum_on_disk_bytes(status) == 0;
+    let is_resident = |status: &ClusterStatus| status.count_serving_slots() > 0 && status.sum_on_disk_bytes() == 0;
     harness.cluster.wait_for_status("all experts are in memory", RECOVERY_TIMEOUT, is_resident).await?;
     let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
     harness.wait_until_recovered().await.map(|_| format!("{summary}, with {on_disk_bytes} bytes on disk"))
