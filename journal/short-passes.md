@@ -68,6 +68,16 @@ Against the longer of all reading and all arithmetic, the Zen 3 layer takes 1.16
 **Prefill did not become much faster.** Its matrices reach 52% of the multiply loop on AVX2 and 66% on AVX-512, where the scales of Q8_0 [allow 73 and 79%](kernels-real-size.md). Attention reaches 70 to 75%.
 The output head reads its 1 GB at the limit with 1 and 4 rows, and once more for each 12 rows.
 
+The `benchmark` example then ran models that we had not tuned to, once before and once after, on a noisier Zen 3. Cells are percent of the read loop at position 16,000, which vary by about 10 points.
+
+| Before; after | 1 row | 2 | 4 | 8 | 16 | 4 sessions |
+| --- | --- | --- | --- | --- | --- | --- |
+| `studio` in Q4_K_M | 79; 91 | 64; 71 | 55; 67 | 53; 62 | 52; 53 | 80; 80 |
+| `glm` with 64 experts | 73; 74 | 75; 78 | 75; 69 | 70; 73 | 79; 57 | 68; 74 |
+| `gpt-oss` | 92; 82 | 68; 89 | 67; 79 | 68; 71 | 72; 65 | 79; 90 |
+
+Both falls at 16 rows come from the read samples: those layers took 28% and 5% less time.
+
 ## Beside llama.cpp
 
 `synthetic:studio,layers=3` as a GGUF file, on the Zen 3 VM, one run each. The peer is llama.cpp 0.7.0 with its llamafile kernels, and the better of `-fa 0` and `-fa 1`. With three layers, the head is 44% of a token's bytes.
