@@ -17,7 +17,7 @@ const MIN_ADVISED_GAIN: f64 = 1.08;
 /// A cheaper change is preferred if it has this fraction of the best one's gain.
 const MIN_CHEAPER_GAIN_FRACTION: f64 = 0.6;
 /// No single machine of a larger plan gains `MIN_ADVISED_GAIN`, and each candidate costs a search.
-const MAX_MEMBER_COUNT: usize = 64;
+const MAX_MEMBER_COUNT: usize = 32;
 /// A purchase outlasts any transfer.
 const HORIZON_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
 const MEMORY_UNIT_BYTES: u64 = 1_000_000_000;

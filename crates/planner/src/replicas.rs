@@ -25,6 +25,9 @@ const MIN_LONGER_CHAIN_GAIN: f64 = 1.06;
 /// slots in use, and in the weighted geometric mean of that and a lone session.
 const MIN_LOADED_GROUP_GAIN: f64 = 1.08;
 const MIN_GROUP_GAIN: f64 = 1.25;
+/// A chain with groups takes machines beyond the shortlist for this gain, up to this number of machines.
+const MIN_WIDENING_GAIN: f64 = 1.1;
+const MAX_GROUPED_HOST_COUNT: usize = 64;
 /// The spares that are offered to one of several chains: at most, and if it may only exchange nodes for them.
 const MAX_OFFERED_SPARE_COUNT: usize = 16;
 const SUBSTITUTE_COUNT: usize = 6;
@@ -163,12 +166,40 @@ pub(crate) fn search_single_chain<'a>(
 ) -> Option<ChainLayout> {
     let capacity = Capacity::new(context, slot_count);
     let small_hosts = shortlist_small_hosts(&capacity, &hosts);
-    let mut hosts = shortlist_hosts(&capacity, capacity.rank_hosts(hosts));
+    let ranked = capacity.rank_hosts(hosts);
+    let further_hosts =
+        ranked.iter().filter(|host| host.can_join_group()).take(MAX_GROUPED_HOST_COUNT).cloned().collect();
+    let mut hosts = shortlist_hosts(&capacity, ranked);
     let options =
         SearchOptions { movement_surcharge: context.movement_surcharge, download_surcharge: 0.0, step_budget };
     let plain = search_chain(&capacity, &hosts, options);
     hosts.extend(small_hosts);
-    search_faster_groups(&capacity, &hosts, options, plain.as_ref()).or(plain)
+    let grouped = search_faster_groups(&capacity, &hosts, options, plain.as_ref());
+    grouped.map(|layout| widen_groups(&capacity, (hosts, further_hosts), options, layout)).or(plain)
+}
+
+/// Groups can use more machines than a shortlist has. Offers twice as many while `layout` takes most of them and gains.
+fn widen_groups<'a>(
+    capacity: &Capacity<'a, '_>,
+    (mut hosts, mut further_hosts): (Vec<Host<'a>>, VecDeque<Host<'a>>),
+    options: SearchOptions,
+    mut layout: ChainLayout,
+) -> ChainLayout {
+    further_hosts.retain(|further| hosts.iter().all(|host| host.id != further.id));
+    let predict_throughput = |layout: &ChainLayout| capacity.context.sum_throughput(from_ref(layout));
+    loop {
+        let added_count = hosts.len().min(MAX_GROUPED_HOST_COUNT.saturating_sub(hosts.len())).min(further_hosts.len());
+        if added_count == 0 || 4 * layout.stages.len() < 3 * hosts.len() {
+            return layout;
+        }
+        hosts.extend(further_hosts.drain(..added_count));
+        match search_chain_with_groups(capacity, &hosts, options, &layout) {
+            Some(wider) if predict_throughput(&wider) >= MIN_WIDENING_GAIN * predict_throughput(&layout) => {
+                layout = wider
+            }
+            _ => return layout,
+        }
+    }
 }
 
 /// A chain with groups that is clearly faster than `plain`, the best one without. Shares fill the memory more closely than

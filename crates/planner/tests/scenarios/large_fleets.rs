@@ -40,6 +40,25 @@ fn replicas_share_the_free_machines_evenly() {
     assert!(2 * lengths.iter().max().unwrap() <= 3 * lengths.iter().min().unwrap(), "{lengths:?}");
 }
 
+#[test]
+fn six_sessions_get_faster_with_more_machines_from_the_first_plan_on() {
+    let predict_speed = |count| {
+        let mut fleet = build_workstations(count);
+        fleet.machines.iter_mut().for_each(|machine| machine.speed = machine.speed.apply_cpu_share(Some(25)));
+        let mut simulation = Simulation::new(fleet, build_workload("studio", 6, 32_768));
+        let start_time = Instant::now();
+        simulation.run_until_active();
+        let (duration, stage_count) = (start_time.elapsed(), simulation.list_stages().count());
+        println!("{count} machines: {stage_count} stages in {duration:?}, {}", simulation.history[0].1.reason);
+        let standby_count = simulation.add_standbys();
+        println!("{standby_count} standbys after {:?}", start_time.elapsed());
+        simulation.run_seconds(400);
+        assert_eq!(simulation.history.len(), 1);
+        simulation.predict_speed()
+    };
+    assert!(predict_speed(200) > 1.5 * predict_speed(18));
+}
+
 /// The expected rates are those of `simulate-chain`, in `journal/large-fleets.md`.
 #[test]
 fn long_chains_are_not_predicted_to_form_large_batches() {
