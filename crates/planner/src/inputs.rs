@@ -140,10 +140,9 @@ pub struct Pool {
 /// Whether the search forms groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum GroupPolicy {
-    /// The default until the fault tests pass with groups, which make one chat up to three times as fast on a LAN.
-    /// See `journal/group-planning.md`.
-    #[default]
+    /// For tests and benchmarks that compare groups with single machines.
     Never,
+    #[default]
     WhereFaster,
     /// For tests, whose models are too small to gain: groups are predicted to be fast on any wired links.
     Always,
@@ -155,8 +154,7 @@ impl GroupPolicy {
         match std::env::var("LAYERPOOL_GROUPS").as_deref() {
             Ok("never") => Self::Never,
             Ok("always") => Self::Always,
-            Ok(_) => Self::WhereFaster,
-            Err(_) => Self::default(),
+            _ => Self::default(),
         }
     }
 }

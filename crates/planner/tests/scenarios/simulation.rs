@@ -45,7 +45,6 @@ impl Simulation {
     /// The first machine has the model's file. No disk is measured until `set_disk_rate`.
     pub fn new(fleet: Fleet, workload: Workload) -> Self {
         let mut pool = Pool::from_fleet(&fleet);
-        pool.group_policy = GroupPolicy::WhereFaster;
         pool.set_source(build_node_id(0), &workload);
         pool.nodes.values_mut().for_each(|node| node.disk_read_bytes_per_second = None);
         Self {
