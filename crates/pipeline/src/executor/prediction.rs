@@ -289,7 +289,7 @@ mod tests {
     fn drafts_resume_after_a_first_step_that_took_a_hundred_trips() {
         let setup = SessionSetup { sampling: Default::default(), generated_tokens: Vec::new(), page_copy: None };
         let (predictor, mut history) = (SessionPredictor::new(&setup), DraftHistory::new(Instant::now()));
-        let costs = DraftCosts { per_row: 0.4, per_work: 1.0, blocking_share: 0.0, contention: 1.0 };
+        let costs = DraftCosts { per_row: 0.4, per_work: 1.0, delays_other_sessions: false, contention: 1.0 };
         history.record_step(Duration::from_millis(100));
         let token_count = (0..1000).position(|_| {
             history.record_sample(None, 0);

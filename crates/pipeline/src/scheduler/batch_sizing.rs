@@ -140,8 +140,8 @@ impl RingTimes {
         let (trip, bottleneck) = self.estimate_bounds(policy, session_count, 0);
         let per_work = (bottleneck / trip).min(1.0);
         match plain > 0.0 {
-            true => DraftCosts { per_row: drafted / plain - 1.0, per_work, blocking_share: 1.0 - per_work, contention },
-            false => DraftCosts { per_row: 1.0, per_work: 1.0, blocking_share: 0.0, contention },
+            true => DraftCosts { per_row: drafted / plain - 1.0, per_work, delays_other_sessions: false, contention },
+            false => DraftCosts { per_row: 1.0, per_work: 1.0, delays_other_sessions: false, contention },
         }
     }
 

@@ -249,8 +249,7 @@ impl Scheduler {
             ..policy
         };
         let costs = self.ring_times.estimate_draft_costs(policy, count, self.estimate_contention());
-        // These drafters have rows for every step, which would lengthen every gap of the other sessions.
-        let delays_others = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);
-        (policy, DraftCosts { blocking_share: if delays_others { 1.0 } else { costs.blocking_share }, ..costs })
+        let delays_other_sessions = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);
+        (policy, DraftCosts { delays_other_sessions, ..costs })
     }
 }

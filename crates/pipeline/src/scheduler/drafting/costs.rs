@@ -11,6 +11,8 @@ const DISPLACEMENT_FACTOR: f32 = 0.7;
 const NEARLY_CERTAIN_PROBABILITY: f32 = 0.93;
 /// No work can overtake a slower one of its session, so a further row also delays the later works. Fitted in `simulate-chain`.
 const BLOCKING_WEIGHT: f32 = 3.0;
+/// Beside other sessions, a work has one further row, or as many as add this fraction of a trip. See `journal/drafts-at-full-size.md`.
+const MAX_SHARED_ROW_COST: f32 = 0.7;
 
 /// As fractions of the time of a step without drafts, if every session drafts alike.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,8 +21,8 @@ pub struct DraftCosts {
     pub per_row: f32,
     /// How much later a further work completes than the one before it. This is 1 if the chain has no idle time.
     pub per_work: f32,
-    /// From 0 to 1, how much a further row also counts for the works that it delays.
-    pub blocking_share: f32,
+    /// Every step has drafts, and its further rows lengthen the gaps of other sessions.
+    pub delays_other_sessions: bool,
     /// The factor, at least 1, by which busy stages slow each other.
     pub contention: f32,
 }
@@ -55,15 +57,22 @@ impl DraftCosts {
                 return selected;
             }
             (best_rate, token_count) = (rate, token_count + probability);
-            match next_draft.filter(|_| selected.len() < row_limit) {
+            match next_draft.filter(|_| selected.len() < row_limit.min(self.get_max_further_rows())) {
                 Some(draft) => selected.push(draft),
                 None => return selected,
             }
         }
     }
 
+    fn get_max_further_rows(&self) -> usize {
+        if self.delays_other_sessions { ((MAX_SHARED_ROW_COST / self.per_row) as usize).max(1) } else { usize::MAX }
+    }
+
     /// The time that a work with `drafts` after its first row saves if it gets a further one of `confidence`.
     pub fn estimate_saving(&self, drafts: &[Draft], confidence: f32) -> f32 {
+        if drafts.len() >= self.get_max_further_rows() {
+            return 0.0;
+        }
         let (probability, token_count) = drafts.iter().fold((1.0, 1.0), |(probability, token_count), draft| {
             (probability * draft.confidence, token_count + probability * draft.confidence)
         });
@@ -75,7 +84,7 @@ impl DraftCosts {
 
     /// Of a work with `draft_count` rows after its first. The draft after those is accepted with `next_probability`.
     fn estimate_time(&self, draft_count: usize, next_probability: f32) -> f32 {
-        let exponent = 1.0 + BLOCKING_WEIGHT * self.blocking_share * self.per_row;
+        let exponent = 1.0 + BLOCKING_WEIGHT * (1.0 - self.per_work) * self.per_row;
         // If a further work begins with that draft and is accepted, this one takes only `per_work` of its trip.
         let saving =
             if self.is_work_profitable(next_probability) { next_probability * (1.0 - self.per_work) } else { 0.0 };
@@ -90,7 +99,7 @@ mod tests {
     #[test]
     fn speculative_works_must_be_more_probable_in_a_busier_chain() {
         let count_works = |(per_work, contention)| {
-            let costs = DraftCosts { per_row: 0.6, per_work, blocking_share: 1.0, contention };
+            let costs = DraftCosts { per_row: 0.6, per_work, delays_other_sessions: true, contention };
             [0.1, 0.3, 0.6, 0.85, 0.97].into_iter().filter(|&probability| costs.is_work_profitable(probability)).count()
         };
         assert_eq!([(0.05, 1.0), (0.35, 1.0), (0.8, 1.0), (0.8, 1.5), (1.0, 1.0)].map(count_works), [5, 4, 3, 1, 0]);
@@ -100,12 +109,21 @@ mod tests {
     fn drafts_share_a_work_where_rows_are_cheap_or_no_stage_is_idle() {
         let plan_drafts = |per_row, per_work| {
             let (costs, drafts) = (
-                DraftCosts { per_row, per_work, blocking_share: 1.0 - per_work, contention: 1.0 },
+                DraftCosts { per_row, per_work, delays_other_sessions: false, contention: 1.0 },
                 std::iter::repeat(Draft { token: 0, confidence: 0.8 }),
             );
             (costs.select_drafts(drafts, 11).len(), costs.is_work_profitable(0.8))
         };
         assert_eq!([plan_drafts(0.6, 0.1), plan_drafts(0.6, 1.0)], [(0, true), (1, false)]);
         assert_eq!([plan_drafts(0.1, 0.1), plan_drafts(0.1, 1.0)], [(1, true), (6, false)]);
+    }
+
+    #[test]
+    fn works_in_a_saturated_chain_are_short_beside_other_sessions() {
+        let count_drafts = |(per_row, delays_other_sessions)| {
+            let costs = DraftCosts { per_row, per_work: 1.0, delays_other_sessions, contention: 1.0 };
+            costs.select_drafts(std::iter::repeat(Draft { token: 0, confidence: 0.99 }), 8).len()
+        };
+        assert_eq!([(0.6, false), (0.6, true), (0.8, true), (0.2, true)].map(count_drafts), [8, 1, 1, 3]);
     }
 }

@@ -72,7 +72,7 @@ mod tests {
         drafts.add_drafter(Box::<NgramDrafter>::default(), &calibration);
         (prompt_length + 1..=tokens.len())
             .for_each(|length| _ = drafts.record_token(&tokens[..length], &mut calibration));
-        DraftCosts { per_row: row_cost, per_work: 1.0, blocking_share: 0.0, contention: 1.0 }
+        DraftCosts { per_row: row_cost, per_work: 1.0, delays_other_sessions: false, contention: 1.0 }
             .select_drafts(drafts.list_drafts(tokens), row_limit)
             .iter()
             .map(|draft| draft.token)
