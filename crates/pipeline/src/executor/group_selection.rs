@@ -2,7 +2,7 @@
 //!
 //! A member that used every exchange for another session's block would make the sessions share the group's time, so that
 //! all leave it late. All members instead prefer the decode jobs that are furthest ahead, and hold the others back unless
-//! exchanges are long. Background prompts fill the gaps, since they can be interrupted.
+//! exchanges are long or drafts wait. Background prompts fill the gaps, since they can be interrupted.
 //!
 //! A member holds a job only while it waits for an exchange, and then never one that another member has computed. Members
 //! that disagree therefore follow each other, and cannot deadlock. See `journal/group-execution.md`.
@@ -148,11 +148,19 @@ impl JobQueue {
             let later_batch_count = jobs.len().div_ceil(row_limit).max(1);
             let block_seconds =
                 self.solo_pass_seconds * policy.get_time_factor(row_limit.min(jobs.len()).max(1) as u32);
-            if exchange_seconds * (1 + later_batch_count) as f32 <= INTERLEAVING_MARGIN * block_seconds {
+            let is_exchange_short =
+                exchange_seconds * (1 + later_batch_count) as f32 <= INTERLEAVING_MARGIN * block_seconds;
+            if is_exchange_short && !self.has_waiting_drafts(&waiting_keys) {
                 return Preference::Wait;
             }
         }
         Preference::AnyJob(waiting_keys)
+    }
+
+    /// Queued drafts make the members' time worth more than the latency of one row. See `journal/drafts-at-full-size.md`.
+    fn has_waiting_drafts(&self, excluded_keys: &[WorkKey]) -> bool {
+        let mut drafts = self.slots.iter().flatten().filter(|job| job.work.is_decode() && job.work.is_speculative());
+        drafts.any(|job| !job.is_exchanging() && !excluded_keys.contains(&job.get_key()))
     }
 }
 

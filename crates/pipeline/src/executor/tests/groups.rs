@@ -63,6 +63,15 @@ fn another_session_runs_during_an_exchange_only_if_exchanges_are_long() {
 }
 
 #[test]
+fn draft_runs_during_a_short_exchange() {
+    let mut stage = create_member(2, EXPERTS);
+    stage.measure_exchanges(LAYER_TIME / 2);
+    stage.push_decode_rows(&[0], 1);
+    stage.push_drafts(1, &[0.3]);
+    assert_eq!([(); 3].map(|()| stage.run_block()), [Some((0, vec![0])), Some((0, vec![1])), None]);
+}
+
+#[test]
 fn waiting_member_follows_another_members_choice_but_prefers_the_job_that_is_ahead() {
     let mut stage = create_member(2, EXPERTS);
     stage.measure_exchanges(Duration::ZERO);
