@@ -32,3 +32,9 @@ A link whose first estimates are already low, with round trips of 2 ms, still co
 ## A slow machine
 
 Its replacement was the best plan without it, which once had new layers for all 20 stages. A candidate may now move 1.5 times the slow machine's layers, and a repair is tried if the best plan moves more.
+
+## The return to memory
+
+The first run of `evening-takeover` took over well, but then failed. The workstation returned, and the planner proposed the best new chain. The running streams' plan did not list it, so they
+stayed on the disks for another 190 s, and the new chain waited for their memory. The simulator had missed that, since its test ended the stream before it checked for residence.
+A former chain that the streams' plan lists now comes first. It also needs no transfer. Streams that began after that chain was dropped still have to end first.

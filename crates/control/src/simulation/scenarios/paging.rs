@@ -87,10 +87,27 @@ fn stream_continues_from_disk_after_any_loss_and_returns_to_memory_with_the_mach
         world.end_fault(target);
         world.run_seconds(60);
         assert!(world.is_stream_running(), "seed {seed}");
+        assert_eq!(world.sum_on_disk_bytes(), 0, "seed {seed}: the stream has not returned to its former chain");
         world.stream_start_time = None;
         world.wait_until(60, |world| world.has_all_slots() && world.sum_on_disk_bytes() == 0);
         Ok(())
     });
+}
+
+#[test]
+fn stream_returns_to_its_former_chain_although_a_new_one_would_be_faster() {
+    let mut world = start_mixture(1, &[3; 4]);
+    world.wait_until(20, World::has_all_slots);
+    world.run_seconds(15);
+    (world.request_time, world.stream_start_time) = (Duration::from_secs(10_000), Some(world.now));
+    world.run_seconds(1);
+    let ids = world.list_chain_ids();
+    world.start_fault(Fault::Kill, 3);
+    world.wait_until(20, |world| world.is_fully_serving() && world.sum_on_disk_bytes() > 0);
+    world.machines[3].budget_bytes *= 4;
+    world.end_fault(3);
+    world.wait_until(30, |world| world.is_fully_serving() && world.list_chain_ids() == ids);
+    assert!(world.is_stream_running());
 }
 
 #[test]
