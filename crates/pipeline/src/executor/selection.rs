@@ -1,5 +1,5 @@
 //! Which of a stage's jobs run next. Decode rows go first, and prompt rows get a share of the time beside them.
-//! Speculative jobs follow, the most probable first. Unless they are nearly certain, they run only while no other job waits.
+//! Speculative jobs follow, the most probable first. Unless they are probable, they run only while no other job waits.
 //!
 //! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
 //! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background,
@@ -28,9 +28,9 @@ const BACKLOG_PROMPT_COUNT: usize = 4;
 /// is theirs anyway, and their whole share from the second. See `journal/slow-stages.md`.
 const SHARING_DECODE_LOADS: Range<f32> = 0.3..0.5;
 
-/// A speculative job that cannot overtake a background chunk stays behind it on every stage, and so gains nothing. Above 1, six chats
-/// get about 9% fewer tokens, and their first tokens about 10% sooner: see `journal/draft-models.md`.
-const MIN_SHARING_PROBABILITY: f32 = 0.9;
+/// A speculative job that cannot overtake a background chunk stays behind it on every stage, and so gains nothing. At 0.9, six chats
+/// get about 5% fewer tokens, and their first tokens about 10% sooner: see `journal/drafts-at-full-size.md`.
+const MIN_SHARING_PROBABILITY: f32 = 0.5;
 
 /// A chunk delays the background batch that it joins, so its prompt may be at most this many times as long as the
 /// batch's first. Prompts below `MIN_JOINED_ROWS` count as that long.
@@ -119,9 +119,9 @@ impl JobQueue {
 
     /// Whether `job` is a decode job that shares the time with prompts. Other speculative jobs wait for them.
     pub(super) fn is_probable_decode(&self, job: &Job) -> bool {
-        let is_nearly_certain =
+        let is_probable =
             self.limits.runs_prompts_in_background && self.get_probability(job) >= MIN_SHARING_PROBABILITY;
-        job.work.is_decode() && (job.needed_since.is_some() || is_nearly_certain)
+        job.work.is_decode() && (job.needed_since.is_some() || is_probable)
     }
 
     /// Without improbable speculative jobs.
@@ -148,7 +148,6 @@ impl JobQueue {
         let joinable_rows = self.count_joinable_rows(capacity.foreground_rows);
         if let Some(mut batch) = self.gather_background_batch(joinable_rows + 1, capacity.background_rows) {
             self.add_queued_chunks(&mut batch, capacity.background_rows);
-            self.add_blocked_jobs(&mut batch, capacity.background_rows);
             for (slot, index) in self.locate_jobs(&batch) {
                 self.slots[slot][index].state = JobState::InBackground;
             }

@@ -1,14 +1,8 @@
-//! Jobs that would wait for a background chunk join its pass instead, and share its reads of the experts: speculative jobs,
-//! and on a slow or contended stage the next chunks of its prompt. Chunks in turn join large decode batches.
-//! See `journal/loaded-chains.md`, `journal/slow-stages.md` and `journal/overload.md`.
+//! On a slow or contended stage, the queued chunks of a prompt share one pass, and so their reads of the experts. Chunks
+//! also join large decode batches. See `journal/slow-stages.md` and `journal/overload.md`.
 
 use super::{Batch, Job, JobQueue};
 use crate::ring::frame::WorkKind;
-
-/// The time that a joining row adds, as a fraction of its own pass. A less probable row wastes more than it saves.
-const JOINED_ROW_COST: f32 = 0.35;
-/// A job cannot leave a background layer, so its session's next needed job may have to wait for this many rows.
-const MAX_JOINED_CHUNK_ROWS: u32 = 200;
 
 /// A stage is slow if a decode row takes this multiple of the mean stage's time.
 const SLOW_STAGE_RATIO: f32 = 1.6;
@@ -47,25 +41,6 @@ impl JobQueue {
                     break;
                 }
                 free_rows -= work.row_count;
-                batch.slots.push(slot);
-            }
-        }
-    }
-
-    pub(super) fn add_blocked_jobs(&self, batch: &mut Batch, max_rows: u32) {
-        // The other members of a group would have to wait for the chunk too.
-        if self.group.is_some() {
-            return;
-        }
-        let mut free_rows = max_rows.min(MAX_JOINED_CHUNK_ROWS).saturating_sub(self.count_rows(batch));
-        for (slot, _) in self.list_front_jobs() {
-            for job in self.slots[slot].iter().skip(batch.count_jobs(slot)) {
-                let is_blocked = job.work.is_decode() && !self.is_probable_decode(job);
-                let fits = job.work.next_layer == batch.layer && job.work.row_count <= free_rows;
-                if !is_blocked || !fits || self.get_probability(job) <= JOINED_ROW_COST {
-                    break;
-                }
-                free_rows -= job.work.row_count;
                 batch.slots.push(slot);
             }
         }

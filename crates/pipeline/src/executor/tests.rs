@@ -405,26 +405,12 @@ fn dropped_background_job_stays_until_its_layer_ends_and_is_not_passed_on() {
 }
 
 #[test]
-fn nearly_certain_draft_overtakes_a_background_chunk_but_no_decode_row() {
+fn probable_draft_overtakes_a_background_chunk_but_no_decode_row() {
     let mut stage = TestStage::new(1, EXPERTS);
     stage.push_chunk(0, 10, 10);
-    stage.push_drafts(1, &[0.95]);
+    stage.push_drafts(1, &[0.55]);
     let create_run_step = |slot| Step::RunBatch(Batch { layer: 0, block_index: 0, slots: vec![slot] });
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), create_run_step(1)]);
     stage.push_decode_rows(&[2], 1);
     assert_eq!(stage.select_step(), create_run_step(2));
-}
-
-#[test]
-fn blocked_drafts_join_a_chunk_and_hold_their_slot_until_its_layer_ends() {
-    let mut stage = TestStage::new(1, EXPERTS);
-    stage.push_chunk(0, 10, 10);
-    stage.push_drafts(1, &[0.8, 0.8, 0.4]);
-    assert_eq!(stage.select_step(), create_start_step(&[0, 1, 1]));
-    let (id, kind) = (WorkId { branch: 1, sequence: 0 }, stage.queue.slots[1][0].work.kind);
-    stage.push_modified_job(1, 1, kind, |work| Work { id, ..work });
-    assert_eq!((stage.select_step(), stage.queue.slots[1].len()), (Step::ContinueBackground, 3));
-    let batch = stage.queue.background_batches.pop().unwrap();
-    assert_eq!(Vec::from_iter(stage.queue.finish_layer(&batch, stage.now).iter().map(|job| job.work.slot)), [0]);
-    assert_eq!(stage.run_foreground_batches(), [(0, vec![1])]);
 }

@@ -16,7 +16,7 @@ mod takeovers;
 use super::protocol::Action;
 use crate::{
     executor::SAMPLES_REJECTED_WORKS,
-    ring::frame::{Frame, Work},
+    ring::frame::Frame,
     scheduler::{Output, RequestId, SchedulerConfig},
 };
 use client::Client;
@@ -35,6 +35,7 @@ use std::{
 };
 
 const CONTEXT_TOKENS: u32 = 384;
+const SHORT_CHUNK_ROWS: u32 = 6;
 const CLIENT_COUNT: usize = 8;
 /// Requests arrive, and faults happen, during this time.
 const FAULT_PERIOD: Duration = Duration::from_secs(30);
@@ -51,6 +52,8 @@ struct Fixture {
     has_groups: bool,
     /// Machines are also lost while streams run, with some of their stored pages.
     has_takeovers: bool,
+    /// The first stage is slow and chunks are short, so that they queue there and share passes.
+    has_slow_stage: bool,
 }
 
 impl Fixture {
@@ -69,6 +72,7 @@ impl Fixture {
             pool,
             has_groups: false,
             has_takeovers: false,
+            has_slow_stage: false,
         }
     }
 }
@@ -86,9 +90,8 @@ struct Coverage {
     accepted_work_count: u32,
     /// Verdicts that have dropped works.
     rejection_count: u32,
-    /// Steps that have finished several works of one session, and those that have finished a draft beside a chunk.
+    /// Steps that have finished several works of one session.
     merged_pass_count: u32,
-    joined_chunk_count: u32,
     lease_query_count: u64,
     /// Those that are not bulk, and those that are.
     member_message_counts: [u32; 2],
@@ -100,11 +103,6 @@ impl Coverage {
     fn record_step(&mut self, frames: &[Frame]) {
         let ids = Vec::from_iter(frames.iter().filter_map(Frame::get_work_id));
         self.merged_pass_count += u32::from(ids.iter().any(|a| ids.iter().any(|b| a.0 == b.0 && a.1 != b.1)));
-        let has_work = |is_match: fn(&Work) -> bool| {
-            frames.iter().any(|frame| matches!(frame, Frame::Work(_, work, _) if is_match(work)))
-        };
-        self.joined_chunk_count +=
-            u32::from(has_work(|work| !work.is_decode()) && has_work(|work| work.is_decode() && work.is_speculative()));
     }
 }
 
@@ -140,7 +138,8 @@ impl<'a> World<'a> {
         let chain = Arc::new(Chain { epoch: 1, model, slot_count, context_tokens: CONTEXT_TOKENS, stages });
         let vocabulary_size = fixture.model.get_header().config.vocabulary_size as u32;
         let config = SchedulerConfig::new(&chain, &fixture.profile, vocabulary_size);
-        let config = SchedulerConfig { is_speculation_enabled: true, ..config };
+        let chunk_rows = if fixture.has_slow_stage { SHORT_CHUNK_ROWS } else { config.chunk_rows };
+        let config = SchedulerConfig { is_speculation_enabled: true, chunk_rows, ..config };
         let stage_count = chain.stages.len();
         let mut clients = Vec::new();
         for _ in 0..CLIENT_COUNT {

@@ -112,10 +112,11 @@ fn shared_passes_change_no_output_with_experts_state_or_a_prediction_layer() {
     for (architecture, has_prediction_layer) in [("qwen3moe", false), ("qwen35moe", false), ("deepseek4", true)] {
         let spec = SyntheticSpec { layer_count: 8, has_prediction_layer, ..SyntheticSpec::build_small(architecture) };
         let mut fixture = Fixture::from_spec(spec);
-        let runs =
-            Vec::from_iter(super::list_seeds(0..6).map(|seed| run_with_drafter(&mut fixture, seed, seed % 2 == 1)));
+        let runs = Vec::from_iter(super::list_seeds(0..10).map(|seed| {
+            fixture.has_slow_stage = seed % 10 >= 6;
+            run_with_drafter(&mut fixture, seed, seed % 2 == 1)
+        }));
         assert!(runs.iter().any(|run| run.merged_pass_count > 0), "{architecture}: {runs:?}");
-        assert!(runs.iter().any(|run| run.joined_chunk_count > 0), "{architecture}: {runs:?}");
     }
 }
 

@@ -49,6 +49,7 @@ pub struct Machine {
 
 struct Context {
     now: Instant,
+    clock_increment: Duration,
     frames: Vec<Frame>,
     /// Each with its receiver's stage index.
     member_messages: Vec<(usize, MemberMessage)>,
@@ -118,6 +119,7 @@ impl Machine {
         let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
         let context = Arc::new(Mutex::new(Context {
             now,
+            clock_increment: CLOCK_INCREMENT * if fixture.has_slow_stage && stage_index == 0 { 10 } else { 1 },
             frames: Vec::new(),
             member_messages: Vec::new(),
             disk: HashMap::new(),
@@ -280,7 +282,8 @@ impl Context {
 impl ExecutorContext for Mutex<Context> {
     fn get_time(&self) -> Instant {
         let mut context = self.lock();
-        context.now += CLOCK_INCREMENT;
+        let increment = context.clock_increment;
+        context.now += increment;
         context.now
     }
 
