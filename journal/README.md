@@ -76,6 +76,7 @@ the day; `docs/` has the current ones.
 - [Several works of one session in flight](pipelined-drafts.md)
 - [Draft models](draft-models.md)
 - [Drafts in a chain that is already busy](loaded-chains.md)
+- [Drafts at full size](drafts-at-full-size.md)
 - [Drafts from a model's own prediction layer](prediction-layers.md)
 - [One lease for each stream](stream-leases.md)
 - [Streams that move to another chain](moved-streams.md)

@@ -61,6 +61,8 @@ Nodes that measured their speed while the bus was busy hide it. Threads of stage
 **Measured again** on that studio with the fixed threshold (e02f4ec0, three pairs of eight requests): 0.78, 0.88 and 1.04 of 574afca. Dropped works took only 1 to 2% of the time.
 The 14 stages had 14 fewer layers on the workstations, and a trip took 580 to 675 ms of computation instead of 445 to 500, and 60 ms more on the links.
 
+[Later changes](drafts-at-full-size.md) lowered the threshold for overtaking, and removed the joining of a chunk's pass.
+
 ## Wrong guesses
 
 - Merging was expected to relieve the bottleneck. Merged works part again at the next stage, so the first row loses time and the second gains none, on every backlogged stage.
