@@ -39,10 +39,33 @@ Measured with 192 chats on two real-size layers and two threads each, one run ea
 
 Simulated on three real-size layers, 192 chats with prompts give 44.6 tokens/s instead of 36.4, or 61% of the busiest stage's arithmetic.
 
+## Prompts that join large batches
+
+A batch of 32 decode rows reads 87% of the experts, and a background chunk then read them all again. A chunk that fits now joins such a batch, as in a dense model. A batch could also have only 68 rows, so 192 sessions
+on two stages formed three. Simulated with `--short-chats` on the fast machines of `twenty-machines.toml`, two or three seeds, in tokens/s and the first token's p50 and p95 in s:
+
+| | 192 chats, two stages of one layer | Four stages of three layers | 96 chats, `synthetic:moe` on two stages |
+| --- | --- | --- | --- |
+| Before | 515; 0.64, 2.7 | 193; 2.4, 3.4 | 3,357 |
+| Chunks join from 16 decode rows | 588; 0.39, 2.9 | 192; 1.9, 4.1 | 4,215 |
+| Batches of up to 136 rows, but no more than an even division among the stages needs | 575; 0.67, 1.3 | 178; 2.8, 5.3 | 3,343 |
+| **Both, from 32 rows, with any batch up to 64** | 646; 0.47, 1.0 | 191; 1.8, 3.5 | 4,254 |
+
+Beside the 192 chats on four stages, the last of six pastes ends after 58 s instead of 122. Goodput under `--overload 300` is unchanged.
+
+| Not chosen | Result |
+| --- | --- |
+| Joining from 16 rows; from 4 | 64 chats on four stages lose 4%; 192 on twenty stages lose 34%, since a chunk makes a small batch several times as long |
+| Joining whenever the batch limit is large, even if few rows wait | The same with 192 chats, and 6% less with 64 |
+| Batches of up to 136 rows without regard to the stages | 169 on four stages |
+| The oldest row waits for rows further behind, the more of them queue | From -8% to +4%, also in groups |
+
+With four stages a batch has 48 rows, and its reads take twice as long as its arithmetic. We calculate about 220 tokens/s for perfect batches there, or 46% of the arithmetic limit. 60% needs about 100 sessions for each stage or group.
+
 ## What is left
 
 - The first clients of an overload still time out: 115 of 1,111 in the measured run. Requests that are queued when the limit first appears get their error late.
 - Clients that never cancel are limited only by the queue's capacity. `Retry-After` is always 2 s.
-- A decode batch beside a background layer has at most 32 rows, and reads 87% of the experts again. Joining the prompts' batch would share those reads.
+- In a group, chunks do not join decode batches.
 - A request starts only if its whole prompt fits beside the distinct pages in use, even if most of it is shared.
 - Models with session state or a prediction layer keep their earlier limits, since their plans charge memory for each session.

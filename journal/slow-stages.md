@@ -47,3 +47,49 @@ Four changes act only with many sessions. Each row lacks one of them. Tokens/s i
 | Without the backlog's share for four waiting prompts | 22.4; 23.3, 27.7 | 476; 12.2, 16.0 |
 
 With `--burst 40`, the median first token comes after 31 s instead of 44, at 33 tokens/s instead of 35.
+
+## A slow stage batches more
+
+A saturated stage exceeded the batch limit by one row. If it is 1.6 times as slow as the mean stage, all sessions queue there, and it now takes four times that many.
+
+| Drifting, tokens/s | One row more | Twice that limit | **Four times** |
+| --- | --- | --- | --- |
+| `--burst 40`, three seeds | 26.3, 16.8, 16.0 | 26.3, 19.6, 18.0 | 26.3, 20.6, 18.8 |
+| `--short-chats 40` | 13.1 | 13.8 | 13.9 |
+| 21 chats on 20 stages of one layer, for each | 0.491 | 0.504 | 0.505 |
+| Six chats, for each | 0.765 | 0.765 | 0.765 |
+
+Those 21 chats also showed that long prompts aged too slowly. A measured run had left two of 6,200 tokens waiting for 500 s after a loss. Counting one row less for each two rows of others, instead of four,
+lowers the p95 first token from 108 to 94 s at the same rate. One for each row gave 98.
+
+## Did first tokens regress?
+
+One measured pair on shared VMs had the median first token rise from 12 to 17 s after caa3220e. That release's scheduler, with the drift ported to its simulator, does not show it:
+
+| Tokens/s; first token p50, p95 in s | caa3220e | Before this entry | After its first table |
+| --- | --- | --- | --- |
+| Zen 4 | 0.957; 12.9, 150 | 0.964; 12.8, 118 | 1.050; 10.2, 116 |
+| Zen 5 | 1.650; 7.0, 63 | 1.653; 6.7, 47 | 1.762; 5.7, 47 |
+| Drafts | 3.10; 8.2, 72 | 3.11; 7.4, 48 | 3.17; 5.9, 48 |
+| Drifting, eight seeds | 0.705; 21.1, 261 | 0.714; 20.7, 209 | 0.751; 17.1, 219 |
+| The studio | 0.987; 20.9, 431 | 0.955; 20.9, 380 | 0.956; 21.5, 376 |
+
+Drift alone moves the median from 13 to 21 s, which is more than the measured difference. The studio has traded 3% of its rate for a p95 that is 13% sooner: a backlog's share of 1 instead of 1.5 undoes both.
+
+## What stands in the way
+
+The aims were half of both first-token times, twice the rate of forty chats, and 1.5 times the studio's rate. No constant gets there:
+
+| Changed beside all the above | Result |
+| --- | --- |
+| Chunks from 4 rows; `STAGE_IMBALANCE` 0.8 or 0.5; a window of two chunks for each stage; more threads for prompts | The mean first token moves by under 4% on Zen 4, Drifting and Drafts |
+| No merging of queued chunks | Alone it had gained nothing, but beside short chunks the median is 11 to 18% later without it |
+| A backlog's share of 3 | Drifting: p95 5% sooner, rate 3% lower |
+| Nine settings of shares, batches and threads in the studio | At most 4% more, with a p95 that is 23% later |
+| Five layers on each of its large laptops | 5% more, or 11% with drafts, and a p95 30% sooner. Its wired machines are 85% busy, so idle time cannot give more than 18% |
+
+- **A short prompt** of 190 tokens needs about 6 s in the idle chain, by the cost model: its 48 chunks of four rows each read a quarter of the experts, and longer chunks cross 20 stages more slowly. Half of the earlier median is 6.4 s.
+- **A long prompt** takes the busiest stage's work plus one longest chunk for each other stage, in any order of chunks. 12,000 tokens take 86 s in the idle chain, so a p95 of 75 s beside five chats is out of reach.
+  The same term keeps the histories at 83% busy. Shorter chunks raise that share and not the speed.
+- **Forty chats** on 20 stages form batches of two, which read 79% of what two single rows read. Groups form larger ones. On 40 layers, groups of four give 1.13 times the chain's rate at round trips of 2 ms,
+  and 1.25 with an `INTERLEAVING_MARGIN` of 1. At 5 ms they lose.

@@ -37,6 +37,11 @@ const MIN_SHARING_PROBABILITY: f32 = 0.5;
 const MAX_JOINED_LENGTH_RATIO: u32 = 2;
 const MIN_JOINED_ROWS: u32 = 32;
 
+/// A stage is slow if a decode row takes this multiple of the mean stage's time.
+const SLOW_STAGE_RATIO: f32 = 1.6;
+/// All sessions queue at a slow, saturated stage, so it multiplies the batch limit by this.
+const SLOW_STAGE_BATCH_FACTOR: u32 = 4;
+
 /// A decode batch that selects each expert this often on average reads 87% of them.
 const SHARING_ROWS_PER_EXPERT: u32 = 2;
 
@@ -222,7 +227,15 @@ impl JobQueue {
 
     /// A bottleneck's time is worth more than the latency of its rows. The next stage separates them again.
     pub(super) fn get_row_limit(&self, policy: BatchPolicy) -> u32 {
-        policy.row_limit.saturating_add(self.utilization.is_saturated().into())
+        if !self.utilization.is_saturated() {
+            return policy.row_limit;
+        }
+        let factor = if self.is_slow_stage() && self.group.is_none() { SLOW_STAGE_BATCH_FACTOR } else { 1 };
+        policy.row_limit.saturating_add(1).saturating_mul(factor)
+    }
+
+    pub(super) fn is_slow_stage(&self) -> bool {
+        self.mean_stage_seconds > 0.0 && self.get_solo_time().as_secs_f32() > SLOW_STAGE_RATIO * self.mean_stage_seconds
     }
 
     /// Those with a chunk that runs or can run.

@@ -4,8 +4,6 @@
 use super::{Batch, Job, JobQueue};
 use crate::ring::frame::WorkKind;
 
-/// A stage is slow if a decode row takes this multiple of the mean stage's time.
-const SLOW_STAGE_RATIO: f32 = 1.6;
 /// With this many prompts, the time of any stage limits them all.
 const MIN_COMPETING_PROMPT_COUNT: usize = 3;
 /// With a larger part of the longest chunk's rows, a pass is bound by arithmetic, and only blocks shorter prompts.
@@ -28,9 +26,7 @@ impl JobQueue {
 
     /// A stage that keeps up would only delay the first chunk, which the next stage could already compute.
     pub(super) fn add_queued_chunks(&self, batch: &mut Batch, max_rows: u32) {
-        let is_slow = self.mean_stage_seconds > 0.0
-            && self.get_solo_time().as_secs_f32() > SLOW_STAGE_RATIO * self.mean_stage_seconds;
-        if !(is_slow || self.count_prompts() >= MIN_COMPETING_PROMPT_COUNT) || self.group.is_some() {
+        if !(self.is_slow_stage() || self.count_prompts() >= MIN_COMPETING_PROMPT_COUNT) || self.group.is_some() {
             return;
         }
         let max_rows = max_rows.min((MAX_MERGED_FRACTION * self.limits.prompt_rows as f32) as u32);

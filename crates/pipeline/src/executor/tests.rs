@@ -166,6 +166,21 @@ fn a_stage_exceeds_the_batch_limit_only_while_it_is_saturated() {
 }
 
 #[test]
+fn a_saturated_stage_forms_larger_batches_if_it_is_slower_than_the_others() {
+    let measure_batch_size = |stage_seconds| {
+        let mut stage = TestStage::new(1, EXPERTS);
+        let policy = BatchPolicy { row_limit: 1, marginal_cost: 0.6, stage_seconds };
+        let mut run_rows = |slots: &[usize]| {
+            slots.iter().for_each(|&slot| stage.push_job(slot, 1, WorkKind::Decode { surprisal: 0.0, policy }));
+            stage.run_foreground_batches()
+        };
+        run_rows(&[0; 200]);
+        run_rows(&[0, 1, 2, 3, 4])[0].1.len()
+    };
+    assert_eq!([0.01, 0.004].map(measure_batch_size), [2, 4]);
+}
+
+#[test]
 fn a_decode_row_waits_for_one_that_is_a_layer_behind() {
     let mut stage = TestStage::new(3, DENSE);
     stage.push_decode_rows(&[0, 1], 2);

@@ -2,7 +2,7 @@
 //!
 //! A batch reads shared weights once, but its sessions then travel together and leave the other stages idle. Stages that
 //! batch whatever waits end up with all sessions in a few such groups, so the first stage sets a limit: the size that
-//! minimizes the time in which every session gets one token. A saturated stage exceeds it by one row.
+//! minimizes the time in which every session gets one token. A saturated stage exceeds it by one row, or more if it is slow.
 //! See `journal/batching.md` and `journal/chain-simulation.md`.
 
 use super::drafting::DraftCosts;
