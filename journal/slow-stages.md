@@ -33,6 +33,9 @@ Tokens/s per session; queueing in ms; first token p50 and p95 in s.
 
 The studio and `six-machines.toml` change by under 1%: their stages are busy.
 
+The long context pays for being overtaken: the p99 gap rises by 11 to 25%. With 0.45 sessions for each stage, overtaking still gains 1%. With 0.6, on ten stages, twenty stages and ten groups of two, it gave -2 to +1%
+and a p99 gap 33 to 45% longer, so it now ends at 0.5 instead of 0.7. In groups of two and four, no other setting of this entry gained more than 1%, and twice the batch limit lost up to 9%.
+
 ## Crowds
 
 Four changes act only with many sessions. Each row lacks one of them. Tokens/s in all; first token p50 and p95 in s; one seed.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 const MAX_REPAYMENT_STEPS: f32 = 6.0;
 
 /// With more sessions for each group, steps queue in any order.
-const MAX_SESSIONS_PER_GROUP: f32 = 0.7;
+const MAX_SESSIONS_PER_GROUP: f32 = 0.5;
 
 /// A step is about to queue if it would follow within this multiple of a stage's time.
 const MIN_DISTANCE_STAGES: f32 = 1.2;
