@@ -9,13 +9,15 @@ use std::time::Duration;
 
 pub(super) struct Arrival {
     pub streams: MovingStreams,
+    /// The chain has taken the place of their former one. Otherwise it is only one of those that they may choose.
+    pub is_expected: bool,
     /// When the streams were last unable to move.
     blocked_time: Duration,
 }
 
 impl Arrival {
-    pub fn new(now: Duration, streams: MovingStreams) -> Self {
-        Self { streams, blocked_time: now }
+    pub fn new(now: Duration, streams: MovingStreams, is_expected: bool) -> Self {
+        Self { streams, is_expected, blocked_time: now }
     }
 
     /// Returns `false` once the streams have had the time to reach their new chain, or their leases have expired.

@@ -14,7 +14,7 @@ use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts,
     NodeId, StreamSummary,
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 /// A hard disk's rate while it reads several files at once.
 const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
@@ -57,8 +57,6 @@ struct History {
     arrivals: Vec<Arrival>,
     /// See `Summary::router_bits`.
     committed_router_bits: u64,
-    /// The time of the activation, if streams have waited for it.
-    move_start_time: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -85,8 +83,8 @@ impl ChainMonitor {
         self.get_health(id).is_some_and(|health| health.observation.is_fetched())
     }
 
-    pub fn awaits_streams(&self, now: Duration) -> bool {
-        self.chains.values().any(|health| health.awaits_streams(now))
+    pub fn awaits_streams(&self) -> bool {
+        self.chains.values().any(ChainHealth::awaits_streams)
     }
 
     /// Monitors each chain of the deployment, and passes on the streams of those that have left it.
@@ -105,7 +103,7 @@ impl ChainMonitor {
         for (id, chain, status) in step.deployment.list_chains() {
             let health = self.chains.entry(id).or_insert_with(|| {
                 let inherited = summary.moving_streams.get(&id).into_iter().flatten();
-                let arrivals = inherited.map(|streams| Arrival::new(step.now, streams.clone()));
+                let arrivals = inherited.map(|streams| Arrival::new(step.now, streams.clone(), true));
                 let history = History { arrivals: arrivals.collect(), ..History::default() };
                 ChainHealth { fetched_time: step.now, history, ..ChainHealth::default() }
             });
@@ -121,25 +119,22 @@ impl ChainMonitor {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
                 // A pending chain has the other streams in its committed state.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
-                let routers = if is_successor { lost.list_routers(step) } else { Vec::new() };
-                if !status.is_pending() || !routers.is_empty() {
+                if is_successor || !status.is_pending() {
+                    let routers = if is_successor { lost.list_routers(step) } else { Vec::new() };
                     let streams = MovingStreams { epoch, routers, loss_ms: step.clock_ms };
-                    health.history.arrivals.push(Arrival::new(step.now, streams));
+                    health.history.arrivals.push(Arrival::new(step.now, streams, is_successor));
                 }
             }
         }
     }
 
-    /// Adds to the next state what a new leader could not observe: the streams that await a router or a draining chain.
+    /// Adds to the next state what a new leader could not observe: the streams that are moving to a successor.
     pub fn record_moving_streams(&mut self, step: &mut Step) {
         self.follow_chains(step);
-        let list_streams = |(id, status): (ChainId, &Arc<ChainStatus>)| {
-            let streams = self.chains[&id].history.arrivals.iter().map(|arrival| &arrival.streams);
-            let is_draining = status.get_phase() == ChainPhase::Draining;
-            let streams = Vec::from_iter(streams.filter(|streams| is_draining || !streams.routers.is_empty()).cloned());
-            (!streams.is_empty()).then_some((id, streams))
+        let list_streams = |(id, health): (&ChainId, &ChainHealth)| {
+            health.awaits_streams().then(|| (*id, Vec::from_iter(health.iter_expected_streams().cloned())))
         };
-        let moving_streams = BTreeMap::from_iter(step.deployment.statuses.iter_rows().filter_map(list_streams));
+        let moving_streams = BTreeMap::from_iter(self.chains.iter().filter_map(list_streams));
         let header = &step.next_state.header;
         let router_bits = BTreeMap::from_iter(self.chains.iter().filter_map(|(id, health)| {
             let is_leader_only = header.voters.current.len() > 1 && health.observation.nodes.iter().eq(&header.leader);
@@ -227,9 +222,8 @@ impl ChainHealth {
     }
 
     /// Whether streams of another chain may be moving here, and have no lease yet.
-    pub fn awaits_streams(&self, now: Duration) -> bool {
-        self.iter_awaited_routers().next().is_some()
-            || self.history.move_start_time.is_some_and(|time| now < time + Timer::StreamMoveTimeout)
+    pub fn awaits_streams(&self) -> bool {
+        self.iter_expected_streams().next().is_some()
     }
 
     /// Whether the streams of a lost chain may still move here.
@@ -237,8 +231,8 @@ impl ChainHealth {
         !self.history.arrivals.is_empty()
     }
 
-    pub fn iter_awaited_routers(&self) -> impl Iterator<Item = &NodeId> {
-        self.history.arrivals.iter().flat_map(|arrival| &arrival.streams.routers)
+    pub fn iter_expected_streams(&self) -> impl Iterator<Item = &MovingStreams> {
+        self.history.arrivals.iter().filter(|arrival| arrival.is_expected).map(|arrival| &arrival.streams)
     }
 
     /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
@@ -267,13 +261,9 @@ impl ChainHealth {
 
     fn record_observation(&mut self, step: &mut Step, status: &ChainStatus, observation: Observation) {
         let (history, phase) = (&mut self.history, status.get_phase());
-        let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
         if is_new_phase && phase == ChainPhase::Active {
             observation.nodes.iter().for_each(|node| step.record_activation(*node));
-        }
-        if was_pending && is_new_phase && self.stream_epoch.is_some() {
-            history.move_start_time = Some(step.now);
         }
         if is_new_phase || observation.reports != self.observation.reports {
             history.progress_time = step.now;
@@ -311,7 +301,7 @@ impl ChainHealth {
         // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
         let has_streams = self.history.phase == Some(ChainPhase::Draining)
             || !observation.is_linked && self.stream_epoch.is_some()
-            || self.awaits_streams(step.now);
+            || self.awaits_streams();
         let has_exited = observation.has_exited_stage() && observation.silent_nodes.contains(&node);
         let keeps_layers = has_streams
             && !has_exited

@@ -142,6 +142,11 @@ fn stream_outlasts_a_short_fault_among_three_commands() {
 }
 
 #[test]
+fn new_leader_awaits_a_stream_that_was_moving_to_a_group() {
+    run_commands_and_fault(1_000_001_055).unwrap();
+}
+
+#[test]
 fn stream_outlasts_a_drain_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain, &SMALL_FLEETS));
 }
