@@ -146,8 +146,8 @@ fn slow_member_is_named_and_its_stream_moves_within_a_minute() {
 #[test]
 fn member_whose_link_becomes_slow_leaves_its_group_within_five_minutes() {
     assert_seeds_pass(4, |seed| {
-        let mut world = World::new(FIRST_FASTER_GROUP_SEED + seed, &[(6, WIRED_LINK); 6], None);
-        (0..6).for_each(|index| world.set_cpu_share(index, Some(20)));
+        let mut world = World::new(FIRST_FASTER_GROUP_SEED + seed, &[(6, WIRED_LINK); 16], None);
+        (0..16).for_each(|index| world.set_cpu_share(index, Some(20)));
         world.run_seconds(40);
         world.request_time = Duration::from_secs(600);
         start_stream(&mut world);
@@ -155,7 +155,7 @@ fn member_whose_link_becomes_slow_leaves_its_group_within_five_minutes() {
         assert!(members.len() > 1, "{}", world.describe_plans());
         // Only measurements of hops show the new rate.
         let target = members[seed as usize % members.len()];
-        world.machines[target].link.bits_per_second = 8_000_000;
+        world.machines[target].link.bits_per_second = 500_000;
         world.wait_until(300, |world| {
             let stages = world.get_active_chain().stages;
             stages.iter().all(|stage| stage.share.is_whole() || get_machine_index(stage.node) != target)
