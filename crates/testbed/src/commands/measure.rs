@@ -48,6 +48,9 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
     target.wait_for_backups().await?;
     let mut all_records = Vec::new();
     for scenario in options.scenarios {
+        // At the end, the chain may be loading a new plan.
+        let has_roofline = scenario == Scenario::RealChat && !options.is_peer;
+        let start_status = if has_roofline { Some(target.endpoints[0].fetch_status().await?) } else { None };
         let result = target.run_scenario(scenario).await?;
         result.values.into_iter().for_each(|(measure, value)| println!("  {}: {value:.4}", measure.get_label()));
         print!("{}", result.stage_description);
@@ -56,14 +59,13 @@ pub async fn run_measure(options: MeasureOptions) -> Result<()> {
         if let (Scenario::RealChat, Some(path)) = (scenario, &options.untimed_record_path) {
             write_json_lines(path, &result.untimed_records)?;
         }
-        if scenario == Scenario::RealChat && !options.is_peer {
+        if let Some(status) = start_status {
             let profile = read_model_profile(&options.cluster)?;
-            let status = target.endpoints[0].fetch_status().await?;
             let stages = status.list_serving_chains().flat_map(|chain| &chain.stages);
             let names = Vec::from_iter(stages.map(|stage| &stage.node));
             let members = status.members.iter().filter(|member| names.contains(&&member.name));
             println!("    {}", PooledRoofline::new(&profile, members, &result.records, options.workload.user_count));
-            println!("    {}", status.describe_state());
+            println!("    {}", target.endpoints[0].fetch_status().await?.describe_state());
         }
     }
     if let Some(expected_records) = expected_records {
