@@ -88,6 +88,9 @@ the day; `docs/` has the current ones.
 - [Predicting the main number](cost-model.md)
 - [Planning by the busiest stage](busiest-stage.md)
 - [Predictions for real-size layers and observed traffic](real-size-predictions.md)
+- [When the planner forms groups, and when it gives them up](group-planning.md)
+- [Chains for many sessions on large fleets](large-fleets.md)
+- [The one change that would help most](best-change.md)
 - [Placement on real processes and in simulation](placement-runs.md)
 - [The search for subset, order and cuts](placement-search.md)
 - [When to replan](replan-policy.md)
