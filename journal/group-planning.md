@@ -36,6 +36,16 @@ Only the hops of the ring are probed, one for each member. Their medians stand i
 
 The predictions are 1 to 15% too low. **The simulation is optimistic too:** on machines like the last but one, with a worse network, real groups of 4 gave 1.15 times the chain. So a prediction cannot be the last word.
 
+After that day's changes to batches and drafts, forced groups with a drafter gave these figures, with one seed:
+
+| With a drafter | Single machines | Groups | One chat, decode | Median first token, s |
+| --- | --- | --- | --- | --- |
+| `studio` | 1.15; 1.01 | 1.21; 1.05 | 4.0 to 5.8 | 18 to 8 |
+| 21 of `full-size` on a LAN | 2.14; 1.66 | Of 4: 2.57; 1.87 | 4.0 to 6.8 | 12 to 14 |
+
+The planner takes single machines in both, so its margins cost 5 and 17% there. We kept them, since real groups have fallen short of the simulation. Its predictions are now up to 27% below the simulation. We did not fit them again:
+a real run at full size without a drafter gave 0.89 tokens/s, exactly as predicted.
+
 ## Against real processes
 
 Eight one-thread nodes on eight cores of one machine, beside compilers on its other cores. `studio,layers=8,experts=16`, decode alone over 100 tokens, one run each. No answer was checked in these runs.
