@@ -115,8 +115,6 @@ impl ExpertReader {
 
     fn run_jobs(self: Arc<Self>) {
         _ = layerpool_platform::lower_thread_priority();
-        // A read otherwise starts only once the compute threads have finished the resident experts.
-        layerpool_platform::request_short_time_slices();
         let (mut queues, mut buffer) = (self.queues.lock(), Vec::new());
         loop {
             // A miss gets the whole disk, and always finds a thread.

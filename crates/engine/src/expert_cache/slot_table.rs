@@ -9,7 +9,7 @@ use layerpool_types::MIN_EXPERT_SLOT_COUNT;
 /// All use counts are halved after this many passes.
 const AGING_PASS_COUNT: u32 = 256;
 
-/// A pass reads at most this many experts ahead, or a sixth of the slots. It evicts no more, however many it misses.
+/// A pass reads at most this many experts ahead, or a third of the slots. It evicts no more, however many it misses.
 const MAX_READ_AHEAD_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Default)]
@@ -179,7 +179,7 @@ impl SlotTable {
             let (read_limit, lease_limit) = match is_evicting {
                 false => (usize::MAX, usize::MAX),
                 true => {
-                    let read_limit = (slot_count / 6).clamp(1, MAX_READ_AHEAD_COUNT);
+                    let read_limit = (slot_count / 3).clamp(1, MAX_READ_AHEAD_COUNT);
                     // Short waves let further reads start before the disk is idle.
                     let lease_limit = if has_misses { 3 * read_limit } else { usize::MAX };
                     let divisor = if pass.is_background { MIN_EXPERT_SLOT_COUNT } else { 1 };

@@ -58,6 +58,7 @@ struct PagedLayer {
     config: ModelConfig,
     layer: u32,
     cache: Arc<ExpertCache>,
+    reader: Arc<ExpertReader>,
     disk: Arc<Disk>,
     pageable_bytes: u64,
     /// Of one KV page of the whole layer.
@@ -84,7 +85,11 @@ impl PagedLayer {
         let page_bytes = profile.layers[layer as usize].kv_bytes_per_token * u64::from(PAGE_TOKENS);
         let (reader, on_disk_bytes) =
             (ExpertReader::new(4, stall_timeout, || {}), pageable_bytes as f64 * on_disk_fraction);
-        let source = ExpertSource { open_range: open_range.clone(), reader, on_disk_bytes: on_disk_bytes as u64 };
+        let source = ExpertSource {
+            open_range: open_range.clone(),
+            reader: reader.clone(),
+            on_disk_bytes: on_disk_bytes as u64,
+        };
         let paged = load_pinned_weights(header, (key, share), isa, &*open_range, source).unwrap();
         let cache = paged.get_expert_cache()?.clone();
         let (resident, reservation) =
@@ -100,6 +105,7 @@ impl PagedLayer {
             config: header.config.clone(),
             layer,
             cache,
+            reader,
             disk,
             pageable_bytes,
             page_bytes,
@@ -319,4 +325,17 @@ fn borrowed_memory_returns_while_the_disk_is_stalled_and_before_the_reservation_
         layer.wait_until_full();
         layer.run_rows(random, 100).unwrap();
     }
+}
+
+#[test]
+fn paused_fill_reads_only_what_a_pass_needs_and_then_continues() {
+    let mut layer = PagedLayer::new(&open_model("qwen3moe", None), Share::WHOLE, 1.0, TIMEOUT, 0).unwrap();
+    let (before, pause) = (layer.wait_until_full(), layer.reader.pause_fills());
+    layer.cache.resize_memory(0, ());
+    layer.run_rows(&mut ChaCha8Rng::seed_from_u64(0), 2).unwrap();
+    let status = layer.cache.get_status();
+    assert!(status.miss_count > 0);
+    assert_eq!(status.read_bytes - before.read_bytes, status.miss_count * status.total_bytes / 32);
+    drop(pause);
+    assert_eq!(layer.wait_until_full().resident_bytes, status.total_bytes);
 }
