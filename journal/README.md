@@ -39,6 +39,7 @@ the day; `docs/` has the current ones.
 - [DeepSeek V4](deepseek-v4.md)
 - [Rooflines of GLM-5.3, gpt-oss and DeepSeek V4](real-shape-rooflines.md)
 - [The cache level of prefetches](prefetch-level.md)
+- [A cache of experts over verified shards](expert-cache.md)
 - [Session state and snapshots](session-state.md)
 
 ## Models

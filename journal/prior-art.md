@@ -6,7 +6,7 @@ The facts below come from a survey of the tools' sources that preceded this proj
 | --- | --- | --- |
 | exo | One command on each machine; an OpenAI API and a dashboard on every node; prefill chunks that overlap across stages | Shares in proportion to memory ignore KV, speed and links. Enumerating cycles of the peer graph does not reach 14 nodes. An identity derived from the version merges strangers and splits upgrades. An election without a quorum or a stored plan cannot keep two plans apart |
 | llama.cpp RPC | GGUF; its engine as the yardstick for speed and, within a tolerance, for output | One host drives every tensor operation, so stages never work at the same time and any failure aborts all sessions. Its sums depend on threads, batch and instruction set: with 600-token prompts, 1 of 6 greedy outputs was the same alone and beside five others |
-| prima.cpp | Time the real kernels, count KV in a layer's size, leave out machines that slow the ring | An integer program does not scale to 1,000 nodes, and its link cost is zero. Paging weights from disk turns a shortage into silent slowness |
+| prima.cpp | Time the real kernels, count KV in a layer's size, leave out machines that slow the ring | An integer program does not scale to 1,000 nodes, and its link cost is zero. Paging weights through the operating system turns a shortage into silent slowness, outside any budget. We first rejected all paging for that, wrongly: [experts on disk](expert-cache.md) stay within the budget, and status states their cost |
 | distributed-llama | Nothing | Tensor parallelism needs equal machines and a synchronization in every layer, which Wi-Fi cannot carry |
 | Petals | Probe only likely successors | Replaying stored activations into a replacement keeps a stream alive, but costs memory at every boundary (about 1 GB for one 32k session at the studio's scale). Exact output gives the same text from a retry with the same seed, at the price of a prefill. Servers that choose layers alone give no committed plan |
 | Parallax | Several replica pipelines from one pool | Fixed memory fractions and speeds from a table of chip names |
