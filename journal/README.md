@@ -115,6 +115,7 @@ the day; `docs/` has the current ones.
 - [Simulating the control plane](simulation.md)
 - [The CPU time of an idle node](idle-cpu.md)
 - [Standby chains](standby-chains.md)
+- [Groups under faults](group-faults.md)
 - [The gap of a takeover](takeover-gap.md)
 - [Plans with experts on disk](paged-plans.md)
 - [Computing only the lost layers again](replayed-rows.md)

@@ -240,7 +240,9 @@ pub(crate) fn choose_replacement<'a>(
         None => repair.as_ref().is_none_or(|repair| {
             standby.slot_count >= repair.slot_count
                 && context.sum_missing_bytes(from_ref(standby)) <= context.sum_missing_bytes(from_ref(repair))
-                && estimate_tokens(standby) >= estimate_tokens(repair) * MIN_TOKEN_FRACTION
+                // A restoration would replace a repair with fewer slots at once.
+                && (standby.slot_count > repair.slot_count
+                    || estimate_tokens(standby) >= estimate_tokens(repair) * MIN_TOKEN_FRACTION)
         }),
     };
     let is_spare = |id| spares.iter().any(|host| host.id == id);

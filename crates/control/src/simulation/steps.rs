@@ -2,7 +2,7 @@
 
 use super::{
     WIRED_LINK, World, build_workload,
-    machine::{LAYER_COUNT, compute_budget_bytes, generate_node_id},
+    machine::{LAYER_COUNT, compute_budget_bytes, generate_node_id, get_machine_index},
 };
 use crate::{ControlError, Workload, commands::Request};
 use layerpool_types::{Availability, ChainPhase, LinkEstimate, ShardKey};
@@ -153,10 +153,15 @@ impl World {
         self.publish_facts(index);
     }
 
-    /// Leaves a machine room for one layer less than it has.
+    /// Leaves a machine room for one layer less than it has, or a member of a group for three quarters of its share.
     pub fn lower_budget(&mut self, index: usize) {
         let layer_count = self.list_stage_shards(index).iter().filter(|key| matches!(key, ShardKey::Layer(_))).count();
-        self.machines[index].budget_bytes = compute_budget_bytes(layer_count as u32 - 1);
+        let chains = self.checker.newest.get_default_placement().chains.iter_rows();
+        let member = chains
+            .flat_map(|(_, chain)| &chain.stages)
+            .find(|stage| get_machine_index(stage.node) == index && !stage.share.is_whole());
+        self.machines[index].budget_bytes = member
+            .map_or(compute_budget_bytes(layer_count as u32 - 1), |member| member.memory.get_total_bytes() * 3 / 4);
         self.publish_facts(index);
     }
 

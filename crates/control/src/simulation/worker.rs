@@ -253,6 +253,8 @@ impl World {
             && self.tick_count.is_multiple_of(self.ticks_per_shard);
         if let Some((key, share)) = missing.iter().filter(|_| is_due).find_map(find_source) {
             let machine = &mut self.machines[index];
+            // A node fetches the metadata before any weights.
+            machine.shards.entry(model).or_default().insert(ShardKey::Metadata);
             match share.is_whole() {
                 true => machine.shards.entry(model).or_default().insert(key),
                 false => machine.slices.entry((model, share)).or_default().insert(key),

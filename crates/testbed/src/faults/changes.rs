@@ -12,6 +12,8 @@ use tokio::task::JoinHandle;
 
 /// A stage's layers take about half a minute.
 pub const FETCH_BITS_PER_SECOND: u64 = 8_000_000;
+/// A group's exchanges share the limited links, and would take seconds for each token at the lower rate.
+const GROUP_FETCH_BITS_PER_SECOND: u64 = 100_000_000;
 /// Covers the fetch, the longest answer and one fault.
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(240);
 /// Covers the wait for arrivals and hops, and a short fetch.
@@ -63,7 +65,10 @@ impl RunningChange {
             // Too few nodes may remain for a repair.
             _ = harness.cluster.wait_for_status("a repair serves", PHASE_TIMEOUT, is_repaired).await;
         }
-        limit_download_rates(harness, FETCH_BITS_PER_SECOND)?;
+        limit_download_rates(
+            harness,
+            if harness.expects_groups { GROUP_FETCH_BITS_PER_SECOND } else { FETCH_BITS_PER_SECOND },
+        )?;
         let mut stream = harness.send_request(node_index, 20, LONG_ANSWER_TOKENS);
         // The change also starts if no chain serves, or if the request ends without a token.
         _ = tokio::time::timeout(PHASE_TIMEOUT, stream.changed()).await;

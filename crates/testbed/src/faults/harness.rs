@@ -62,7 +62,7 @@ pub struct Harness {
     /// By host index.
     pub(super) disks: Vec<Disk>,
     /// The run fails unless some chain has had a group.
-    expects_groups: bool,
+    pub(super) expects_groups: bool,
     loads: Vec<RunningLoad>,
     /// Single requests, which add themselves to the history.
     pub(super) requests: JoinSet<()>,

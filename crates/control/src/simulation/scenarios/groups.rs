@@ -107,6 +107,16 @@ fn model_outlasts_its_only_source_before_any_copy_and_then_a_member() {
 }
 
 #[test]
+fn standby_with_all_slots_takes_over_at_once_although_a_group_with_fewer_is_faster() {
+    let mut world = World::start_serving(FIRST_GROUP_SEED, &[(6, WIRED_LINK); 3], true);
+    assert_eq!(world.list_group_machines().len(), 3);
+    (0..3).for_each(|index| world.install_model_files(index));
+    world.run_seconds(2);
+    world.kill_processes([world.get_leader_index()]);
+    world.wait_until(3, World::is_fully_serving);
+}
+
+#[test]
 fn drain_of_a_member_needs_no_whole_copy() {
     assert_group_seeds_pass(8, |seed| {
         let mut world = start_group(seed, 1, false);
@@ -171,6 +181,7 @@ fn members_and_their_spare_store_slices_beside_two_whole_copies() {
     let whole_count: usize =
         world.machines[1..].iter().filter_map(|machine| machine.shards.get(&model)).map(|keys| keys.len()).sum();
     // The source has one copy of the 12 layers and the head. The embedding is on the first member and on its substitutes.
-    assert_eq!(whole_count, 13 + 3);
+    // All five have the metadata.
+    assert_eq!(whole_count, 13 + 3 + 5);
     assert_eq!(world.machines[5].slices.len(), 4);
 }
