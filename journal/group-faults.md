@@ -35,7 +35,7 @@ All were model-run, on a shared machine.
 | Random faults, forced groups | 3,200 seeds | None |
 | The same with experts on disk | 3,500 seeds, and 2,500 without groups | One, of the simulator |
 | Random faults, the shipped policy | 600 seeds | None |
-| Faults during changes, and concurrent commands, forced groups | 4,100 runs | One |
+| Faults during changes, and concurrent commands, forced groups | 4,000 runs | Three |
 | Every other scenario, forced groups | 24 seeds each | Five scenarios |
 | The pipeline's simulator, five architectures | 1,050 runs | No wrong output, and two needless resets |
 | `testbed faults --groups` | CAMPAIGNS |
@@ -47,6 +47,7 @@ All were model-run, on a shared machine.
 | A chain without a fault was reset | An audit travels around the ring, and overtook a decode work on a slow member link. Only the last member could find that work | Any member finds it, since a member link loses nothing |
 | A stream failed 6 s after a kill of 3 s, beside `model set` | A new leader learned of moving streams only if their router was known. Otherwise a timer of the former leader protected them | Every stream that is expected on a successor is committed, and the timer is deleted |
 | A stream failed 12 s into a freeze, without groups (seed 1,092) | It had just left a draining chain that still looked linked, so the leader took the successor for idle | Streams are awaited whatever state their former chain had |
+| A stream paused for a needless reload, 23 s after a restart | A standby for a draining chain kept fetching although that chain had recovered | It is aborted |
 | A takeover took 12 s instead of 2 s | The repair was a faster group with five of six slots, and so had to wait. A standby with all six then replaced it within a second | A standby with more slots is always acceptable |
 | A draining chain's stream got no standby | Simulated machines never stored the metadata, so it had no source once the creator was dead | They store it |
 | A machine with a new identity took itself for removed | The simulator delivered a datagram for its former identity | It is dropped |
@@ -54,6 +55,8 @@ All were model-run, on a shared machine.
 | Paged repairs violated the memory budget | The checker required all weights in memory | It adds `on_disk_bytes` |
 
 Two scenarios do not apply to groups. One forbids any plan after a repair, and the planner divided the remaining members again for 21% more speed. The other expects a drain where the new shares need the old chain's memory.
+
+Seed 1,000,003,275 of a fault during a change of model still fails, without a defect: the scenario allows 60 s for service, and a drain that blocks requests for its documented 60 s began just before them.
 
 Seed 1,216 of a pause beside a change of context still fails. In it, the change activates 0.1 s before the leader hears of a pause, and the remaining machines cannot hold both chains. That is [a known bug](bugs/replaced-model-has-no-standby.md).
 

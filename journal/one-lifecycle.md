@@ -44,6 +44,8 @@ The wrong guess was that the three lifecycles made up the size. Most of it is th
 | A repair before a planned change | 150 | An outage would last for that change's transfer |
 | `Outgoing` and reactivation | 100 | A change would block requests until the longest stream has ended |
 
+A later reading of the whole coordinator found two redundant mechanisms, both in the tracking of moving streams, and [deleting them fixed two failures](group-faults.md#what-they-found). They had about 15 lines, so the goal is still missed.
+
 ## Changes of the golden traces
 
 Of 23 traces, 15 are unchanged.

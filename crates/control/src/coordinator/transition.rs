@@ -268,7 +268,17 @@ impl<'a> Subject<'a> {
             Some("a model of higher priority needs its memory or disk space")
         } else if !predecessors.iter().any(|(id, _)| stream_epoch.is_none_or(|epoch| id.is_listed_by(epoch))) {
             // With nothing to fall back to, for its streams too, a faulty pending chain stays as the base of its own repair.
-            None
+            let holds_streams = |(id, other): (ChainId, &ChainHealth)| {
+                deployment.has_status(&id, |status| status.get_phase() == ChainPhase::Draining)
+                    && other.stream_epoch == stream_epoch
+                    && other.observation.is_linked
+                    && !other.is_faulty()
+            };
+            let has_recovered = self.status.is_pending_repair()
+                && !predecessors.is_empty()
+                && predecessors.iter().all(|(_, status)| status.is_serving())
+                && self.chain_monitor.iter_chains().any(holds_streams);
+            (has_recovered && !self.health.observation.is_linked).then_some("the draining chain recovered")
         } else if self.health.is_faulty() {
             Some("a node refused, stalled or failed")
         } else {

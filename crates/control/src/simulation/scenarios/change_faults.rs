@@ -180,6 +180,11 @@ fn stream_that_leaves_a_draining_chain_is_awaited_on_a_successor_that_has_just_f
 }
 
 #[test]
+fn fetching_standby_is_aborted_once_the_draining_chain_and_its_successor_have_recovered() {
+    run_short_fault(1_000_003_026).unwrap();
+}
+
+#[test]
 fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() {
     assert_seeds_pass(40, |seed| {
         let mut scenario = Scenario::start_fault(seed, 4)?;
