@@ -327,3 +327,8 @@ This reading was model-run, by a reader who wrote none of the changes. It covere
 | `escape_gets_the_logit_...`, `syntax.rs` and the expected failures of raw whitespace | Raw whitespace is now allowed and then escaped. The parsed values are still compared exactly |
 | The expected failures of validation | Their former inputs pass as ordinary tests. The new ones have 130 levels, and a union of 500 schemas |
 | `n`, the dashboard, the scheduler's tests, the request reports and the data directory of version 5 | Adapted to a new limit, column, constant or order. `n` is refused for 0 and 17 |
+
+## Experts on disk
+
+`evening-failure`, `restart-beside-smaller-standby`, `wireless-stages-leave-at-peak` and `faults-during-restoration` need a loss that costs slots, which experts on disk would save.
+Their nodes now declare no usable disk rate. Their limits and workloads are unchanged, and `evening-takeover` covers the default. No second reader has checked this.

@@ -99,3 +99,22 @@ Two layers of the studio's model on two nodes with two cores each, a spare, and 
 
 The spare stored 10.7 GB of shards, and needs 4 kB a token for each layer. During the prefills, the stages' page threads took 0.3% of their CPU time.
 Decoding gave 20.4, 23.6 and 25.1 tokens/s with the spare stopped, alternating with 21.6, 24.3 and 24.5 while it copied.
+
+## With experts on disk
+
+Three nodes with two threads each on eight idle cores, `synthetic:studio,layers=2` in shard files that no kernel cache held, and 40 chats. A kill makes the spare read 5.35 GB.
+Other programs used the same disk, which gave 1.0 and 1.5 GB/s in two plain reads. Each column is one run, in seconds. No stream failed, and a gap without a fault was 0.4 to 0.8 s.
+
+| | Last stage | Last stage, the leader | First stage, the leader | caa3220e: last stage, twice; first stage, the leader |
+| --- | --- | --- | --- | --- |
+| Detection and plan | 0.7 | 1.4 | 1.6 | About 1.0; 1.5; 1.5 |
+| Load of the pinned weights, mostly 1 GB of head or embedding | 1.7 | 2.1 | 2.4 | All weights: 12.6; 19.5; 22 |
+| Restore of the KV | 0.2 | 0.2 | 0.3 | |
+| First pass, which waits for the experts | 3.7 | 3.3 | 4.6 | |
+| **Longest gap** | **6.3** | **7.0** | **8.9** | **15.0; 21.8; 25.0** |
+| Rows computed for 40 streams | 92 | 126 | 70 | 82; 65; 74 |
+
+The goal of 5 s more than a usual gap was missed by 0.8 to 3.3 s. The rows of 40 streams use over 90% of a layer's experts, so the last stream waits for nearly the whole shard: 3.6 to 5.4 s on this disk, after the plan.
+Only a second disk shortens that, and a single lost layer cannot be shared. Recomputation does not matter here, since the copies were under a second late.
+
+Every standby was ready at all readings under load, in both builds. From 10 s after the kill on, each 10 s had 90 to 107% of the new mean rate, and 82 to 107% of the earlier one.
