@@ -7,7 +7,7 @@ use crate::{
     list_hops,
     objective::Horizon,
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
-    takeover::choose_takeover,
+    takeover::{choose_takeover, compute_load_discount},
 };
 use layerpool_types::{Chain, NodeId, ShardSet, Stage};
 use std::{
@@ -139,13 +139,21 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
             let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
             let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
             let mut standby = complete.or_else(|| search_hosts(&hosts));
+            let resident = standby.clone().filter(|resident| resident.slot_count == layout.slot_count);
             if inputs.chains.len() == 1 {
                 let goal = RepairGoal::PrepareCopies { min_slot_count };
                 standby = choose_takeover(&context, (&layout, &standbys), (&hosts, goal), standby);
             }
             standby.take_if(|standby| covered_rank.is_some_and(|rank| loss.rank_standby(standby) >= rank));
             list_nodes(standby.as_slice()).for_each(|id| *use_counts.entry(id).or_default() += 1);
-            standbys.extend(standby);
+            // A shared takeover only loads sooner. Streams can move to the chain in memory once that has loaded, as when a
+            // machine is slow. It comes second, so no copies are kept for it.
+            let resident = resident.filter(|resident| {
+                standby.as_ref().is_some_and(|shared| {
+                    shared != resident && loss.rank_standby(shared) <= loss.rank_standby(resident)
+                })
+            });
+            standbys.extend(standby.into_iter().chain(resident));
         }
         standbys.split_off(listed_count)
     };
@@ -250,7 +258,9 @@ pub(crate) fn choose_replacement<'a>(
     standbys.retain(|chain| chain.slot_count <= max_slot_count);
     // An older standby is listed by more streams' plans. The bits of non-negative floats are ordered like their values.
     standbys.sort_by_cached_key(|&chain| {
-        (chain.epoch.max(current.stream_epoch.unwrap_or(0)), Reverse(estimate_tokens(&chain.into()).to_bits()))
+        let (layout, may_share) = (ChainLayout::from(chain), inputs.chains.len() == 1 && context.can_page());
+        let discount = if may_share { compute_load_discount(context, &layout, goal) } else { 1.0 };
+        (chain.epoch.max(current.stream_epoch.unwrap_or(0)), Reverse((discount * estimate_tokens(&layout)).to_bits()))
     });
     standbys.into_iter().map(ChainLayout::from).find(is_acceptable).or_else(|| repair.clone())
 }

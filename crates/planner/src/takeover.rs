@@ -46,12 +46,8 @@ pub(crate) fn choose_takeover<'a>(
         RepairGoal::PrepareCopies { min_slot_count } => (Horizon::PLAN, min_slot_count),
     };
     let estimate_value = |layout: &ChainLayout| {
-        let load_ratio = if goal == RepairGoal::KeepSlots {
-            0.0
-        } else {
-            estimate_load_seconds(context, layout) / LONG_LOAD_SECONDS
-        };
-        context.estimate_tokens(from_ref(layout), broken.slot_count, horizon) / (1.0 + load_ratio.powi(2))
+        context.estimate_tokens(from_ref(layout), broken.slot_count, horizon)
+            * compute_load_discount(context, layout, goal)
     };
     let select_best = |layouts: Vec<ChainLayout>| {
         layouts.into_iter().map(|layout| (estimate_value(&layout), layout)).max_by(|a, b| a.0.total_cmp(&b.0))
@@ -89,6 +85,14 @@ pub(crate) fn choose_takeover<'a>(
         }
     };
     Some(resident.filter(is_preferred).unwrap_or(layout))
+}
+
+/// The fraction of a repair's value that remains because streams wait for its load.
+pub(crate) fn compute_load_discount(context: &Context, layout: &ChainLayout, goal: RepairGoal) -> f64 {
+    match goal {
+        RepairGoal::KeepSlots => 1.0,
+        _ => (1.0 + (estimate_load_seconds(context, layout) / LONG_LOAD_SECONDS).powi(2)).recip(),
+    }
 }
 
 /// The longest time in which a node reads the weights that no current chain assigns to it.

@@ -142,6 +142,40 @@ fn survivors_share_the_layers_of_a_lost_machine_and_the_copies() {
 }
 
 #[test]
+fn streams_leave_a_slow_machine_for_a_spare_although_a_loss_would_be_shared() {
+    let fleet = include_str!("../../../../fleets/full-size.toml").replace("count = 20", "count = 21");
+    let mut simulation = build_simulation(fleet.parse().unwrap(), "studio");
+    simulation.pool.group_policy = GroupPolicy::Never;
+    simulation.set_disk_rate(DISK_BYTES_PER_SECOND / 2);
+    simulation.set_presence("vm-20", false);
+    simulation.run_until_active();
+    simulation.set_presence("vm-20", true);
+    (0..21).for_each(|index| simulation.pool.set_source(build_node_id(index), &simulation.workload));
+    fetch_backups(&mut simulation);
+    simulation.chains[0].stream_epoch = Some(1);
+    let CurrentChain { chain, standbys, .. } = &simulation.chains[0];
+    println!("{} stages have {} standbys", chain.stages.len(), standbys.len());
+    for stage in chain.stages.iter().filter(|stage| stage.layer_count == 5).step_by(4) {
+        let mut pool = simulation.pool.clone();
+        let node = pool.nodes.get_mut(&stage.node).unwrap();
+        node.speed = node.speed.map(|speed| speed.apply_cpu_share(Some(15)));
+        let inputs = Inputs { pool: &pool, ..simulation.get_inputs() };
+        let decision = SlowdownSearch::default().decide_changes(&simulation.state, 0, inputs, [stage.node].into());
+        let change = &decision.changes[0];
+        assert!(
+            change.saves_streams(&simulation.chains) && change.added[0].sum_on_disk_bytes() == 0,
+            "{}",
+            change.reason
+        );
+
+        pool.nodes.get_mut(&stage.node).unwrap().is_present = false;
+        let inputs = Inputs { pool: &pool, ..simulation.get_inputs() };
+        let repair = Planner::default().decide_changes(&simulation.state, 0, inputs).changes.remove(0);
+        assert!(repair.saves_streams(&simulation.chains) && repair.added != change.added, "{}", repair.reason);
+    }
+}
+
+#[test]
 fn budgets_that_change_move_experts_to_disk_and_back() {
     let mut simulation = build_equal_machines("studio", 4, 104);
     simulation.run_until_active();
