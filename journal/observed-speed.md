@@ -55,3 +55,17 @@ Three equal machines with a core each, of which any two hold the model, under si
 `testbed cases throttled-stage`, one run: named after 15.5 s, replaced after 49.5 s with gaps of up to 1.1 s, and 96% of the earlier speed.
 `busy-stage-owner`: 14.7 s, 48.5 s, 1.2 s and 115%.
 `testbed placement noise`, on two cores: no replan in 15 minutes, and none of 542 requests failed.
+
+## Taking only some layers off a slow stage
+
+At full size without a spare, the others have room for four of a slow stage's five layers, so nothing moves. `simulate-chain` showed 21% to gain at 40% of the speed, and about 50% with drafts.
+We tried a repair with that node's budget lowered to 30, 50 or 70% of its layers, on `fleets/full-size.toml` without a drafter:
+
+| Its speed | Predicted gain with 1; 2; 3 layers kept |
+| --- | --- |
+| 40% | 1.09; 1.08; 1.06 |
+| 30% | 1.18; 1.15; 1.12 |
+| 20% | 1.44; 1.38; 1.28 |
+
+It was not kept. The cost model sees less than half of the simulated gain. The repairs shifted the cuts of the stages in between, so the useful ones moved more layers than a replacement may. And none fitted beside the serving chain,
+so each would have waited for the running answers. It needs second stages on the machines that have room, in a chain that the plan lists beforehand.
