@@ -96,3 +96,10 @@ The aims were half of both first-token times, twice the rate of forty chats, and
   The same term keeps the histories at 83% busy. Shorter chunks raise that share and not the speed.
 - **Forty chats** on 20 stages form batches of two, which read 79% of what two single rows read. Groups form larger ones. On 40 layers, groups of four give 1.13 times the chain's rate at round trips of 2 ms,
   and 1.25 with an `INTERLEAVING_MARGIN` of 1. At 5 ms they lose.
+- **One stage at 40% of the others' speed** limits six chats to 0.87 tokens/s, or 1.17 with drafts, and the p95 first token is 295 to 356 s. With two layers instead of five on it, they get 1.05 or 1.83, and 129 to 170 s.
+  Larger batches there do not help six chats. Only the planner can.
+
+## Measured
+
+One model-run at full size, on 21 shared Zen 4 VMs and with the first two tables' changes, gave 0.89 tokens/s. A token took 879 ms computing, 99 queueing and 56 on links, and first tokens took 10.2 s (median) and 112 s (p95).
+Some machines were slow, and the queueing is that of Drifting: 10% of a token, against 19% and 16% in two runs of caa3220e on other machines. The aim of 5% is met only in simulation, with equal machines.
