@@ -38,14 +38,14 @@ All were model-run, on a shared machine.
 | Faults during changes, and concurrent commands, forced groups | 4,000 runs | Three |
 | Every other scenario, forced groups | 24 seeds each | Five scenarios |
 | The pipeline's simulator, five architectures | 1,050 runs | No wrong output, and two needless resets |
-| `testbed faults --groups` | CAMPAIGNS |
+| `testbed faults --groups` | 163 faults on eight clusters, 30 of them beside a draft model, and 10 changes of model with a fault each | None, apart from the limited links below |
 
 ## What they found
 
 | Failure | Cause | Fix |
 | --- | --- | --- |
 | A chain without a fault was reset | An audit travels around the ring, and overtook a decode work on a slow member link. Only the last member could find that work | Any member finds it, since a member link loses nothing |
-| A stream failed 6 s after a kill of 3 s, beside `model set` | A new leader learned of moving streams only if their router was known. Otherwise a timer of the former leader protected them | Every stream that is expected on a successor is committed, and the timer is deleted |
+| A stream failed 6 s after a kill of 3 s, beside `model set` | A new leader learned of moving streams only if their router was known. Otherwise a timer of the former leader protected them | Every stream that is expected on a successor is committed |
 | A stream failed 12 s into a freeze, without groups (seed 1,092) | It had just left a draining chain that still looked linked, so the leader took the successor for idle | Streams are awaited whatever state their former chain had |
 | A stream paused for a needless reload, 23 s after a restart | A standby for a draining chain kept fetching although that chain had recovered | It is aborted |
 | A takeover took 12 s instead of 2 s | The repair was a faster group with five of six slots, and so had to wait. A standby with all six then replaced it within a second | A standby with more slots is always acceptable |
@@ -53,6 +53,8 @@ All were model-run, on a shared machine.
 | A machine with a new identity took itself for removed | The simulator delivered a datagram for its former identity | It is dropped |
 | `faults --groups` formed no group | Clock jumps replaced the nodes' environment. The check that some chain has had a group caught it | They extend it |
 | Paged repairs violated the memory budget | The checker required all weights in memory | It adds `on_disk_bytes` |
+
+**A wrong guess.** That timer then looked redundant. Without it all tests passed, and one of 1,800 further runs lost a stream: a replaced chain can report no stream before it leaves service, and only the timer had covered that. Expecting every waiting stream instead kept an ended stream's plan alive through quick losses, so the timer is back.
 
 Two scenarios do not apply to groups. One forbids any plan after a repair, and the planner divided the remaining members again for 21% more speed. The other expects a drain where the new shares need the old chain's memory.
 

@@ -44,7 +44,7 @@ The wrong guess was that the three lifecycles made up the size. Most of it is th
 | A repair before a planned change | 150 | An outage would last for that change's transfer |
 | `Outgoing` and reactivation | 100 | A change would block requests until the longest stream has ended |
 
-A later reading of the whole coordinator found two redundant mechanisms, both in the tracking of moving streams, and [deleting them fixed two failures](group-faults.md#what-they-found). They had about 15 lines, so the goal is still missed.
+A later reading of the whole coordinator found one redundant condition, and one timer [whose deletion passed every test and lost a stream in a longer run](group-faults.md#what-they-found). The goal is still missed.
 
 ## Changes of the golden traces
 

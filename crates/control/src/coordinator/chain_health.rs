@@ -57,6 +57,9 @@ struct History {
     arrivals: Vec<Arrival>,
     /// See `Summary::router_bits`.
     committed_router_bits: u64,
+    /// The time of the activation, if streams have waited for it. They leave a replaced chain at once, so that may have
+    /// had none to pass on as `arrivals`.
+    move_start_time: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -83,8 +86,8 @@ impl ChainMonitor {
         self.get_health(id).is_some_and(|health| health.observation.is_fetched())
     }
 
-    pub fn awaits_streams(&self) -> bool {
-        self.chains.values().any(ChainHealth::awaits_streams)
+    pub fn awaits_streams(&self, now: Duration) -> bool {
+        self.chains.values().any(|health| health.awaits_streams(now))
     }
 
     /// Monitors each chain of the deployment, and passes on the streams of those that have left it.
@@ -132,7 +135,8 @@ impl ChainMonitor {
     pub fn record_moving_streams(&mut self, step: &mut Step) {
         self.follow_chains(step);
         let list_streams = |(id, health): (&ChainId, &ChainHealth)| {
-            health.awaits_streams().then(|| (*id, Vec::from_iter(health.iter_expected_streams().cloned())))
+            Some((*id, Vec::from_iter(health.iter_expected_streams().cloned())))
+                .filter(|(_, streams)| !streams.is_empty())
         };
         let moving_streams = BTreeMap::from_iter(self.chains.iter().filter_map(list_streams));
         let header = &step.next_state.header;
@@ -222,8 +226,9 @@ impl ChainHealth {
     }
 
     /// Whether streams of another chain may be moving here, and have no lease yet.
-    pub fn awaits_streams(&self) -> bool {
+    pub fn awaits_streams(&self, now: Duration) -> bool {
         self.iter_expected_streams().next().is_some()
+            || self.history.move_start_time.is_some_and(|time| now < time + Timer::StreamMoveTimeout)
     }
 
     /// Whether the streams of a lost chain may still move here.
@@ -261,9 +266,13 @@ impl ChainHealth {
 
     fn record_observation(&mut self, step: &mut Step, status: &ChainStatus, observation: Observation) {
         let (history, phase) = (&mut self.history, status.get_phase());
+        let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
         if is_new_phase && phase == ChainPhase::Active {
             observation.nodes.iter().for_each(|node| step.record_activation(*node));
+        }
+        if was_pending && is_new_phase && self.stream_epoch.is_some() {
+            history.move_start_time = Some(step.now);
         }
         if is_new_phase || observation.reports != self.observation.reports {
             history.progress_time = step.now;
@@ -301,7 +310,7 @@ impl ChainHealth {
         // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
         let has_streams = self.history.phase == Some(ChainPhase::Draining)
             || !observation.is_linked && self.stream_epoch.is_some()
-            || self.awaits_streams();
+            || self.awaits_streams(step.now);
         let has_exited = observation.has_exited_stage() && observation.silent_nodes.contains(&node);
         let keeps_layers = has_streams
             && !has_exited

@@ -285,7 +285,7 @@ impl Coordinator {
             || self
                 .controllers
                 .values()
-                .any(|each| each.planning.is_preparing_change() || each.chain_monitor.awaits_streams());
+                .any(|each| each.planning.is_preparing_change() || each.chain_monitor.awaits_streams(now));
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         step.update_node_healths();

@@ -509,7 +509,7 @@ fn is_resuming(step: &Step, chain_monitor: &ChainMonitor, id: &ChainId) -> bool 
                 || !step.deployment.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
         // The health precedes a handover of this step.
         let has_streams = health.stream_epoch.is_some() || status.find_waiting_epoch().is_some();
-        !health.is_faulty() && ((status.is_pending() || is_reloading) && has_streams || health.awaits_streams())
+        !health.is_faulty() && ((status.is_pending() || is_reloading) && has_streams || health.awaits_streams(step.now))
     })
 }
 

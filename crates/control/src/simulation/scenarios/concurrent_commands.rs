@@ -147,6 +147,11 @@ fn new_leader_awaits_a_stream_that_was_moving_to_a_group() {
 }
 
 #[test]
+fn change_of_sessions_awaits_a_stream_that_has_left_its_replaced_chain() {
+    run_commands_and_fault(1_000_005_250).unwrap();
+}
+
+#[test]
 fn stream_outlasts_a_drain_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain, &SMALL_FLEETS));
 }
