@@ -1,9 +1,10 @@
 //! Which shards each node keeps on disk beyond those of its own stages.
 
 use crate::{
-    ChainLayout, CurrentChain, Inputs, PolicyState, Pool,
+    ChainLayout, Inputs, PolicyState, Pool,
     context::Context,
     get_shard_disk_bytes, get_share_disk_bytes,
+    spare_use::SpareUses,
     standby::{list_losses, list_usable_standbys, list_wireless_spares},
 };
 use layerpool_types::{Availability, Chain, NodeId, ShardKey, ShardSet, Share, ShareSet, Stage};
@@ -48,21 +49,22 @@ pub fn assign_backups(inputs: Inputs) -> Backups {
     let (state, inputs) = (PolicyState::default(), Inputs { pool: &pool, ..inputs });
     let context = Context::new(&state, 0, inputs);
     let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
-    let list_best_standbys = |current: &CurrentChain| {
-        let usable = list_usable_standbys(&context, current, |id| !members.contains(&id), &BTreeSet::new());
-        let usable = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
-        let losses = list_losses(inputs.pool, &current.chain, &wireless_spares);
-        Vec::from_iter(losses.iter().filter_map(|loss| loss.find_standby(&usable).cloned()))
-    };
-    let standbys = Vec::from_iter(inputs.chains.iter().flat_map(list_best_standbys));
     let receivers =
         inputs.pool.nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
     let free_bytes = receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
     let mut assignment = Assignment { context: &context, free_bytes, backups: Backups::default() };
-    if let [current] = inputs.chains {
-        assignment.add_second_copies(&current.chain, &standbys);
+    let uses = (inputs.chains.len() > 1).then(|| SpareUses::new(&context, inputs));
+    for current in inputs.chains {
+        let mut usable = list_usable_standbys(&context, current, |id| !members.contains(&id), &BTreeSet::new());
+        usable.retain(|standby| uses.as_ref().is_none_or(|uses| uses.fits_disks(&context, &standby.stages)));
+        let usable = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
+        let losses = list_losses(inputs.pool, &current.chain, &wireless_spares);
+        let standbys = Vec::from_iter(losses.iter().filter_map(|loss| loss.find_standby(&usable).cloned()));
+        if inputs.chains.len() == 1 {
+            assignment.add_second_copies(&current.chain, &standbys);
+        }
+        standbys.iter().for_each(|standby| assignment.add_standby(standby));
     }
-    standbys.iter().for_each(|standby| assignment.add_standby(standby));
     assignment.backups
 }
 

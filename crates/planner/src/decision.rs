@@ -104,6 +104,8 @@ pub enum PlacementError {
     NoSource { shard: ShardKey, helpful_nodes: Vec<NodeId> },
     #[error("the pool has enough memory, but every chain needs a connection that failed")]
     Unreachable,
+    #[error("the pool has enough memory once its new machines have measured their speed")]
+    Unmeasured,
     #[error("the pool has enough memory, but no chain with more slots was found on its stable machines")]
     Fragmented,
     /// The nodes that keep failing, or the ends of the hops that do.

@@ -42,6 +42,7 @@ mod search;
 mod search_trigger;
 mod shortfall;
 mod slowdown;
+mod spare_use;
 mod speeds;
 mod standby;
 mod takeover;

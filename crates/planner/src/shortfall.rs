@@ -8,7 +8,7 @@ use crate::{
     get_required_budget_bytes, get_usable_bytes, list_weight_shards,
     replicas::{divide_slots, list_chain_counts},
 };
-use layerpool_types::{Availability, NodeId, ShardKey, Share};
+use layerpool_types::{Availability, ComputeSpeed, NodeId, ShardKey, Share};
 use std::cmp::Reverse;
 
 /// Checks that a present node has each shard, or that the slices of present nodes can be joined to it.
@@ -37,9 +37,12 @@ pub(crate) fn check_sources(inputs: Inputs) -> Result<(), PlacementError> {
 /// Explains why the search found no plan for the workload.
 pub(crate) fn find_shortfall(context: &Context) -> PlacementError {
     let mut hosts = context.list_hosts(|_| true);
+    let measured_count = hosts.len();
+    hosts.extend(list_unmeasured_hosts(context));
     hosts.sort_by_key(|host| Reverse(host.memory_bytes));
     let unlimited: Vec<Host> = hosts.iter().map(|host| Host { disk_bytes: u64::MAX, ..host.clone() }).collect();
     match (pack_least(context, &unlimited), pack_least(context, &hosts)) {
+        ((0, _), (0, _)) if hosts.len() > measured_count => PlacementError::Unmeasured,
         ((0, _), (0, _)) => PlacementError::Unreachable,
         ((0, _), (memory_bytes, disk_bytes)) => PlacementError::Disk {
             missing_bytes: disk_bytes + context.workload.profile.metadata_bytes,
@@ -50,6 +53,22 @@ pub(crate) fn find_shortfall(context: &Context) -> PlacementError {
             helpful_nodes: list_helpful_nodes(context, memory_bytes),
         },
     }
+}
+
+/// The nodes that will take layers once they have measured their speed, which a packing does not need.
+fn list_unmeasured_hosts<'a>(context: &Context<'a>) -> impl Iterator<Item = Host<'a>> {
+    let is_unmeasured =
+        |node: &PoolNode| node.is_present && node.speed.is_none() && node.availability == Availability::Available;
+    context.pool.nodes.iter().filter(move |(_, node)| is_unmeasured(node)).map(|(&id, node)| Host {
+        id,
+        node,
+        speed: ComputeSpeed::default(),
+        memory_bytes: get_usable_bytes(node.budget_bytes),
+        disk_bytes: context.get_free_disk_bytes(id),
+        allowed_layers: None,
+        current_layers: None,
+        penalty: 0.0,
+    })
 }
 
 /// The (memory, disk) bytes that `hosts` leave unplaced with the best chain count.

@@ -7,22 +7,14 @@ use crate::{
     list_hops,
     objective::Horizon,
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
+    spare_use::{PrefetchLimit, SpareUses},
     takeover::{choose_takeover, compute_load_discount},
 };
-use layerpool_types::{Chain, NodeId, ShardSet, Stage};
-use std::{
-    cell::LazyCell,
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    slice::from_ref,
-};
+use layerpool_types::{Chain, NodeId, Stage};
+use std::{cell::LazyCell, cmp::Reverse, collections::BTreeSet, slice::from_ref};
 
-/// A standby of one of several chains is first searched on this many spares: those that lack the fewest of its
-/// shards, and then those that the fewest standbys use.
+/// A standby of one of several chains is first searched on this many spares, in the order of `SpareUses::rank_spares`.
 const SHORTLIST_SPARE_COUNT: usize = 6;
-/// A spare follows the pages of every stage that it covers, and a repair that takes it invalidates all its standbys.
-/// So several chains list it in at most this many.
-const MAX_STANDBYS_PER_SPARE: usize = 24;
 /// A standby that saves streams may transfer for this much longer than the best repair.
 pub const MAX_EXTRA_TRANSFER_SECONDS: f64 = 60.0;
 /// One that saves none must have this fraction of the best repair's expected tokens.
@@ -99,8 +91,7 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
     let mut context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
     let mut spares = context.list_hosts(|id| !members.contains(&id));
-    let mut use_counts = count_standbys_by_spare(inputs, &members);
-    let max_use_count = if inputs.chains.len() > 1 { MAX_STANDBYS_PER_SPARE } else { usize::MAX };
+    let (mut uses, has_replicas) = (SpareUses::new(&context, inputs), inputs.chains.len() > 1);
 
     let plan_chain = |&index: &usize| {
         let (current, layout) = (&inputs.chains[index], ChainLayout::from(&inputs.chains[index].chain));
@@ -108,7 +99,9 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
             return Vec::new();
         }
         let usable = list_usable_standbys(&context, current, |id| !members.contains(&id), awaited_nodes);
-        let mut standbys = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
+        // One whose shards do not fit the disks is replaced once a spare has room.
+        let is_stored = |layout: &ChainLayout| !has_replicas || uses.fits_disks(&context, &layout.stages);
+        let (mut standbys, unstored): (Vec<_>, Vec<_>) = usable.into_iter().map(ChainLayout::from).partition(is_stored);
         let listed_count = standbys.len();
         for loss in list_losses(inputs.pool, &current.chain, &wireless_spares) {
             let covered_rank = loss.find_standby(&standbys).map(|standby| loss.rank_standby(standby));
@@ -123,35 +116,27 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
                 continue;
             }
             context.lost_nodes.clone_from(&loss.members);
-            let lost_stages =
-                layout.stages.iter().filter(|stage| inputs.chains.len() > 1 && loss.contains_node(&stage.node));
-            let lost_keys =
-                ShardSet::from_iter(lost_stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)));
-            spares.sort_by_cached_key(|host| {
-                (lost_keys.difference(&host.node.shards).count(), use_counts.get(&host.id).copied())
-            });
-            spares.retain(|host| use_counts.get(&host.id) < Some(&max_use_count));
+            spares.sort_by_cached_key(|host| uses.count_standbys(host.id));
             let hosts = Vec::from_iter(spares.iter().filter(|host| !loss.contains_node(&host.id)).cloned());
-            // Streams can continue on a replica, so a standby with fewer slots would only postpone the full repair.
-            let min_slot_count =
-                if inputs.chains.len() > 1 { layout.slot_count } else { layout.slot_count.min(covered_count + 1) };
-            let search_hosts = |hosts| search_standby(&context, &layout, hosts, min_slot_count, needs_wireless_spares);
-            let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
-            let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
-            let mut standby = complete.or_else(|| search_hosts(&hosts));
-            let resident = standby.clone().filter(|resident| resident.slot_count == layout.slot_count);
-            if inputs.chains.len() == 1 {
+            let mut resident = None;
+            let mut standby = if has_replicas {
+                let is_uncovered = covered_rank.is_none() && loss.find_standby(&unstored).is_none();
+                search_replica_standby(&context, (&hosts, &uses), (&loss, is_uncovered), needs_wireless_spares)
+            } else {
+                let min_slot_count = layout.slot_count.min(covered_count + 1);
+                resident = search_standby(&context, &layout, &hosts, min_slot_count, needs_wireless_spares);
                 let goal = RepairGoal::PrepareCopies { min_slot_count };
-                standby = choose_takeover(&context, (&layout, &standbys), (&hosts, goal), standby);
-            }
+                choose_takeover(&context, (&layout, &standbys), (&hosts, goal), resident.clone())
+            };
             standby.take_if(|standby| covered_rank.is_some_and(|rank| loss.rank_standby(standby) >= rank));
-            list_nodes(standby.as_slice()).for_each(|id| *use_counts.entry(id).or_default() += 1);
+            standby.iter().for_each(|standby| uses.add_standby(&context, &standby.stages));
             // A shared takeover only loads sooner. Streams can move to the chain in memory once that has loaded, as when a
             // machine is slow. It comes second, so no copies are kept for it.
             let resident = resident.filter(|resident| {
-                standby.as_ref().is_some_and(|shared| {
-                    shared != resident && loss.rank_standby(shared) <= loss.rank_standby(resident)
-                })
+                resident.slot_count == layout.slot_count
+                    && standby.as_ref().is_some_and(|shared| {
+                        shared != resident && loss.rank_standby(shared) <= loss.rank_standby(resident)
+                    })
             });
             standbys.extend(standby.into_iter().chain(resident));
         }
@@ -160,19 +145,32 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
     indexes.iter().map(plan_chain).collect()
 }
 
-/// Omits the standbys that have lost a spare to another chain.
-fn count_standbys_by_spare(inputs: Inputs, members: &BTreeSet<NodeId>) -> BTreeMap<NodeId, usize> {
-    let mut counts = BTreeMap::new();
-    for CurrentChain { chain, standbys, .. } in inputs.chains {
-        let is_added = |id: &NodeId| chain.stages.iter().all(|stage| stage.node != *id);
-        for standby in standbys {
-            let added = standby.stages.iter().map(|stage| stage.node).filter(is_added);
-            if added.clone().all(|id| !members.contains(&id)) {
-                added.for_each(|id| *counts.entry(id).or_default() += 1);
-            }
-        }
+/// The standby of one of several chains for `loss`, on spares that can prefetch its shards. Without any, a single loss
+/// that `is_uncovered` gets one that would fetch them afterwards.
+fn search_replica_standby<'a>(
+    context: &Context<'a>,
+    (spares, uses): (&[Host<'a>], &SpareUses),
+    (loss, is_uncovered): (&Loss, bool),
+    may_drop_slots: bool,
+) -> Option<ChainLayout> {
+    let layout = ChainLayout::from(loss.chain);
+    let lost_stages = layout.stages.iter().filter(|stage| loss.contains_node(&stage.node));
+    let lost_parts = lost_stages.flat_map(|stage| stage.list_shard_shares(context.layer_count as u32)).collect();
+    // Streams can continue on a replica, so a standby with fewer slots would only postpone the full repair.
+    let search_hosts = |hosts: &[Host<'a>]| search_standby(context, &layout, hosts, layout.slot_count, may_drop_slots);
+    let search_spares = |limit: Option<PrefetchLimit>| {
+        let hosts = uses.rank_spares(context, spares, (&lost_parts, limit));
+        let sharing = hosts.iter().filter(|host| uses.can_share_copy(context, host, &lost_parts));
+        let sharing = Vec::from_iter(sharing.take(SHORTLIST_SPARE_COUNT).cloned());
+        let shortlists = [Some(&sharing[..]).filter(|hosts| !hosts.is_empty()), hosts.get(..SHORTLIST_SPARE_COUNT)];
+        let mut standbys = shortlists.into_iter().flatten().chain([&hosts[..]]).filter_map(search_hosts);
+        standbys.find(|standby| limit.is_none() || uses.fits_disks(context, &standby.stages))
+    };
+    // The wireless spares cover what the wired ones would take long to copy.
+    if loss.spares.is_some_and(|spares| !spares.is_empty()) {
+        return search_spares(Some(PrefetchLimit::Time));
     }
-    counts
+    search_spares(Some(PrefetchLimit::Disk)).or_else(|| is_uncovered.then(|| search_spares(None))?)
 }
 
 /// The repair of `layout` with the most slots. With `may_drop_slots`, it has fewer for as long as that is faster.

@@ -201,7 +201,7 @@ impl ModelProfile {
 }
 
 /// A node's speed with all its compute threads, measured on the real kernels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeSpeed {
     /// Single-row matrix products over cold memory.
     pub read_bytes_per_second: u64,

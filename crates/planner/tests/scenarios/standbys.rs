@@ -147,3 +147,87 @@ fn only_wired_spare_does_not_get_the_standbys_of_all_chains() {
     let standbys = simulation.chains.iter().flat_map(|current| &current.standbys);
     assert_eq!(standbys.filter(|standby| has_node(standby, spare)).count(), 24);
 }
+
+/// Three replicas of 24 real-size layers on one machine each. The first `wired_spare_count` of 42 spares look wired.
+fn start_real_size_replicas(wired_spare_count: usize) -> Simulation {
+    let text = "switch = [{ name = 'core' }]\n[[machine]]\nname = 'node'\ncount = 115\nbudget = '6.8 GB'\ncores = 2\n\
+        links = [{ to = 'core', rate = '700 Mbit/s' }]\nspeed = { read_gb_per_second = 28, matrix_gop_per_second = 500 }";
+    let mut simulation = Simulation::new(text.parse().unwrap(), build_workload("studio,layers=24", 63, 8192));
+    simulation.pool.group_policy = GroupPolicy::Never;
+    simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = 22_000_000_000);
+    simulation.get_node_mut("node-0").budget_bytes = 0;
+    for first_index in [1, 25, 49] {
+        let build_stage = |layer: u32| {
+            let memory = compute_stage_memory(&simulation.workload.profile, layer..layer + 1, 21, 8192);
+            Stage::new(build_node_id(first_index + layer as usize), layer, 1, memory)
+        };
+        let chain = ChainLayout { slot_count: 21, stages: (0..24).map(build_stage).collect() };
+        simulation.chains.push(CurrentChain::new(chain.into_chain(0, &simulation.workload), ChainPhase::Active));
+    }
+    for stage in simulation.chains.iter().flat_map(|current| &current.chain.stages) {
+        simulation.pool.nodes.get_mut(&stage.node).unwrap().shards.extend(stage.list_shards(24));
+    }
+    for index in 73 + wired_spare_count..115 {
+        let node = simulation.pool.nodes.get_mut(&build_node_id(index)).unwrap();
+        let link = LinkEstimate { bits_per_second: 400_000_000, round_trip_microseconds: 2000, ..Default::default() };
+        (node.uplink, node.downlink) = (Some(link), Some(link));
+    }
+    simulation
+}
+
+/// The number of stages whose loss would be repaired without a transfer.
+fn count_local_repairs(simulation: &Simulation) -> usize {
+    simulation
+        .list_stages()
+        .filter(|stage| assess_failure(simulation.get_inputs(), stage.node).transfer_bytes == 0)
+        .count()
+}
+
+#[test]
+fn spares_of_replicas_prefetch_every_layer_and_replace_a_spare_that_was_used() {
+    for wired_spare_count in [0, 4, 42] {
+        let mut simulation = start_real_size_replicas(wired_spare_count);
+        simulation.add_standbys();
+        let backups = assign_backups(simulation.get_inputs());
+        let sum_bytes = |keys: &ShardSet| sum_shard_disk_bytes(&simulation.workload.profile, keys.clone());
+        let sizes = Vec::from_iter(backups.shards.values().map(sum_bytes));
+        simulation.pool.add_backups(&backups);
+        let (total_bytes, max_bytes) = (sizes.iter().sum::<u64>(), *sizes.iter().max().unwrap());
+        let local_count = count_local_repairs(&simulation);
+        println!("{wired_spare_count} wired: {local_count} local repairs, {total_bytes} bytes, at most {max_bytes}");
+        assert_eq!(local_count, 72);
+        assert!(total_bytes < 120_000_000_000 && max_bytes < 6_000_000_000);
+        assert_eq!(simulation.add_standbys(), 0);
+
+        simulation.chains[0].stream_epoch = Some(0);
+        simulation.fail_node("node-5");
+        simulation.run_until_active();
+        assert_eq!(simulation.history[0].1.transfer_bytes, 0);
+        fetch_backups(&mut simulation);
+        assert_eq!(count_local_repairs(&simulation), 72);
+    }
+}
+
+#[test]
+fn standby_whose_shards_do_not_fit_a_disk_is_replaced_once_a_spare_has_room() {
+    let mut simulation = start_real_size_replicas(42);
+    let set_spare_presence = |simulation: &mut Simulation, is_present| {
+        (76..115)
+            .for_each(|index| simulation.pool.nodes.get_mut(&build_node_id(index)).unwrap().is_present = is_present)
+    };
+    set_spare_presence(&mut simulation, false);
+    fetch_backups(&mut simulation);
+    assert!(count_local_repairs(&simulation) >= 24);
+    assert_eq!(simulation.add_standbys(), 0);
+    set_spare_presence(&mut simulation, true);
+    fetch_backups(&mut simulation);
+    assert_eq!(count_local_repairs(&simulation), 72);
+}
+
+#[test]
+fn shortfall_counts_the_machines_that_are_not_measured_yet() {
+    let mut simulation = build_simulation(&["node 4 1.5 50 CABLE"]);
+    simulation.pool.nodes.values_mut().for_each(|node| node.speed = None);
+    simulation.run_second();
+    assert_eq!(simulation.error, Some(PlacementError::Unmeasured));
+}
