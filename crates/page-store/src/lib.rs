@@ -23,5 +23,5 @@ pub use losses::MissingBytes;
 pub use reader::{PageBatch, PageReader};
 pub use replication::{CopyPurpose, PageSources};
 pub use segments::SegmentLocations;
-pub use service::{LinkEstimator, PageService, QueuedWrite};
+pub use service::{ChainLocation, ChainLocator, LinkEstimator, PageService, QueuedWrite};
 pub use store::{EXPIRY_DURATION, PageStore, WriteStamp};

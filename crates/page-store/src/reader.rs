@@ -1,4 +1,5 @@
-//! Finds and reads the pages of a request: on this node's disk, or else on a node that had the layers before.
+//! Finds and reads the pages of a request: on this node's disk, or else on a node that had the layers before, or
+//! on the nodes of the replica `chains` that have served its conversation.
 
 use crate::{
     CopyPurpose, PageKey, PageService, PageStore,
@@ -7,7 +8,7 @@ use crate::{
     server::find_names,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use layerpool_types::PAGE_TOKENS;
+use layerpool_types::{ChainId, PAGE_TOKENS};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::{
@@ -32,6 +33,8 @@ const FIND_TIMEOUT: Duration = Duration::from_millis(300);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// One lookup of checkpoints has a name for each token of this many pages: 40 kB.
 const CHECKPOINT_LOOKUP_PAGE_COUNT: usize = 32;
+/// A lookup asks this many nodes of another chain: its first stage, that one's backup, and one that outlasts both.
+const LOOKUP_NODE_COUNT: usize = 3;
 const SOURCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `parent`, and then the keys of the full pages of `tokens`.
@@ -50,24 +53,25 @@ fn derive_partial_keys(parent: PageKey, tokens: &[u32]) -> Vec<PageKey> {
 
 impl PageService {
     /// The number of leading `tokens` whose pages are stored in at least one section. They follow the page of `parent`.
-    pub async fn count_stored_tokens(self: &Arc<Self>, parent: PageKey, tokens: &[u32]) -> usize {
+    pub async fn count_stored_tokens(self: &Arc<Self>, parent: PageKey, tokens: &[u32], chains: &[ChainId]) -> usize {
         let keys = derive_full_keys(parent, tokens);
-        let page_count = self.find_pages(&keys[1..]).await.into_iter().take_while(|&is_stored| is_stored).count();
+        let page_count =
+            self.find_pages(&keys[1..], chains).await.into_iter().take_while(|&is_stored| is_stored).count();
         let partial_keys = derive_partial_keys(keys[page_count], &tokens[page_count * PAGE_LENGTH..]);
-        let partial_index = self.find_pages(&partial_keys).await.into_iter().rposition(|is_stored| is_stored);
+        let partial_index = self.find_pages(&partial_keys, chains).await.into_iter().rposition(|is_stored| is_stored);
         page_count * PAGE_LENGTH + partial_index.map_or(0, |index| index + 1)
     }
 
     /// The number of leading `tokens` up to the last stored checkpoint. They follow the page of `parent`.
     ///
     /// It looks up no page, so its duration does not reveal which other prefixes of `tokens` are stored.
-    pub async fn find_last_checkpoint(self: &Arc<Self>, parent: PageKey, tokens: &[u32]) -> usize {
+    pub async fn find_last_checkpoint(self: &Arc<Self>, parent: PageKey, tokens: &[u32], chains: &[ChainId]) -> usize {
         let pages = Vec::from_iter(derive_full_keys(parent, tokens).into_iter().zip(tokens.chunks(PAGE_LENGTH)));
         for (index, pages) in pages.chunks(CHECKPOINT_LOOKUP_PAGE_COUNT).enumerate().rev() {
             let keys = pages.iter().flat_map(|(parent, tokens)| {
                 (1..=tokens.len()).map(|length| parent.derive_child(&tokens[..length]).derive_checkpoint())
             });
-            let is_stored = self.find_pages(&Vec::from_iter(keys)).await;
+            let is_stored = self.find_pages(&Vec::from_iter(keys), chains).await;
             if let Some(offset) = is_stored.into_iter().rposition(|is_stored| is_stored) {
                 return index * CHECKPOINT_LOOKUP_PAGE_COUNT * PAGE_LENGTH + offset + 1;
             }
@@ -88,11 +92,12 @@ impl PageService {
     }
 
     /// For each key, whether at least one section is stored.
-    pub async fn find_pages(self: &Arc<Self>, keys: &[PageKey]) -> Vec<bool> {
+    pub async fn find_pages(self: &Arc<Self>, keys: &[PageKey], chains: &[ChainId]) -> Vec<bool> {
         let names: Vec<_> = keys.iter().map(PageKey::derive_name).collect();
         let mut found = find_names(&self.store, &names);
         let mut answers = JoinSet::<io::Result<Vec<bool>>>::new();
-        for source in self.list_serving_sources() {
+        let replicas = chains.iter().flat_map(|&chain| self.list_chain_sources(chain).take(LOOKUP_NODE_COUNT));
+        for source in self.list_serving_sources().into_iter().chain(replicas) {
             if found.contains(&false) && self.may_have_uncopied_pages(&source) {
                 let (service, request) = (self.clone(), Request::Find(names.clone()));
                 answers.spawn(async move { service.connect_peer(source.node).await?.send_request(&request).await });
@@ -104,6 +109,15 @@ impl PageService {
             found.iter_mut().zip(answer).for_each(|(is_stored, is_remote)| *is_stored |= is_remote);
         }
         found
+    }
+
+    /// The live nodes of another chain. Nothing is copied from them in the background.
+    fn list_chain_sources(&self, chain: ChainId) -> impl Iterator<Item = Arc<Follower>> {
+        let location = self.locate_chain.get().and_then(|locate_chain| locate_chain(chain));
+        location.into_iter().flat_map(|(format, nodes)| {
+            let nodes = nodes.into_iter().filter(|(node, _)| self.is_live_peer(*node));
+            nodes.map(move |(node, sections)| Arc::new(Follower::new(node, CopyPurpose::Serving, sections, format)))
+        })
     }
 
     /// Those that have answered come first, and then faster links.
@@ -137,9 +151,15 @@ pub(crate) struct RemoteSource {
     idle_clients: Mutex<Option<Vec<PeerClient>>>,
     /// It had an earlier page of the request, so it probably has the next.
     is_holder: AtomicBool,
+    /// It belongs to another chain, and is none of the service's followers.
+    is_replica: bool,
 }
 
 impl RemoteSource {
+    fn new(follower: Arc<Follower>, is_replica: bool) -> Self {
+        Self { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into(), is_replica }
+    }
+
     pub fn has_any_section(&self, sections: &[u32]) -> bool {
         sections.iter().any(|section| self.follower.sections.contains(section))
     }
@@ -162,8 +182,7 @@ pub struct PageBatch {
 impl PageReader {
     /// `sections` ascend.
     pub fn new(service: Arc<PageService>, sections: impl IntoIterator<Item = u32>, section_bytes: usize) -> Self {
-        let create_source =
-            |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into() };
+        let create_source = |follower| RemoteSource::new(follower, false);
         Self {
             sources: service.list_serving_sources().into_iter().map(create_source).collect(),
             service,
@@ -171,6 +190,14 @@ impl PageReader {
             section_bytes,
             first_optional_section: u32::MAX,
         }
+    }
+
+    /// Also reads from the nodes that store the pages of `chains`.
+    pub fn with_chains(mut self, chains: &[ChainId]) -> Self {
+        let followers = chains.iter().flat_map(|&chain| self.service.list_chain_sources(chain));
+        let sources = followers.map(|follower| RemoteSource::new(follower, true));
+        self.sources.extend(sources.filter(|source| source.has_any_section(&self.sections)));
+        self
     }
 
     /// A page that lacks only sections from `first_optional_section` on is read with zeros for those.
@@ -267,14 +294,13 @@ impl PageReader {
         page: &mut PageBuffer<'_>,
     ) {
         // The node's death or its failed path may become known while a read is stalled.
+        let is_source = |other: &Follower| (other.node, other.purpose) == (source.follower.node, CopyPurpose::Serving);
+        let is_listed = || match source.is_replica {
+            true => self.service.is_live_peer(source.follower.node),
+            false => self.service.followers.lock().iter().any(|(other, _)| is_source(other)),
+        };
         let wait_for_removal = async {
-            while self
-                .service
-                .followers
-                .lock()
-                .iter()
-                .any(|(other, _)| (other.node, other.purpose) == (source.follower.node, CopyPurpose::Serving))
-            {
+            while is_listed() {
                 sleep(SOURCE_CHECK_INTERVAL).await;
             }
         };

@@ -94,6 +94,21 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
+    pub fn new(node: NodeId, purpose: CopyPurpose, sections: BTreeSet<u32>, format: PageFormat) -> Self {
+        Self {
+            node,
+            purpose,
+            sections,
+            format,
+            state: SourceState::Ahead.into(),
+            has_answered: false.into(),
+            skipped_bytes: 0.into(),
+            backlog: None.into(),
+            skip: Notify::new(),
+            segment_listing: None.into(),
+        }
+    }
+
     /// Starts a backlog of unknown size that counts after `delay`, unless there is one.
     fn expect_copy(&self, delay: Duration) {
         self.backlog.lock().get_or_insert((Instant::now() + delay, 1));
@@ -117,18 +132,7 @@ impl PageService {
             follower.format == format && sources.get(&key) == Some(&follower.sections) && sources.remove(&key).is_some()
         });
         for ((node, purpose), sections) in sources {
-            let follower = Arc::new(Follower {
-                node,
-                purpose,
-                sections,
-                format,
-                state: SourceState::Ahead.into(),
-                has_answered: false.into(),
-                skipped_bytes: 0.into(),
-                backlog: None.into(),
-                skip: Notify::new(),
-                segment_listing: None.into(),
-            });
+            let follower = Arc::new(Follower::new(node, purpose, sections, format));
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
         }
     }

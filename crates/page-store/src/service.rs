@@ -1,18 +1,18 @@
 //! The threads on which pages are encrypted, stored and transferred, at the priority of compute threads.
 
 use crate::{
-    MissingBytes, PageStore,
+    MissingBytes, PageFormat, PageStore,
     protocol::{PeerClient, Request},
     replication::{CopyLimiter, Follower},
     server::CopyProgress,
 };
 use layerpool_transport::{Service, Transport};
-use layerpool_types::{CacheHits, CacheStatus, LinkEstimate, NodeId};
+use layerpool_types::{CacheHits, CacheStatus, ChainId, LinkEstimate, NodeId};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::{Duration, SystemTime},
 };
 use tokio::{
@@ -35,6 +35,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The path from a peer to this node, or `None` if the peer is absent or suspected.
 pub type LinkEstimator = Box<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
 
+/// The other nodes that store the pages of a chain, each with its sections, in the order of their first sections.
+pub type ChainLocation = (PageFormat, Vec<(NodeId, BTreeSet<u32>)>);
+pub type ChainLocator = Box<dyn Fn(ChainId) -> Option<ChainLocation> + Send + Sync>;
+
 /// Computed pages that a stage has yet to store. They count as missing if that takes long, until this is dropped.
 pub struct QueuedWrite {
     pub(crate) start_time: Instant,
@@ -51,6 +55,7 @@ pub struct PageService {
     network_runtime: Handle,
     page_runtime: Handle,
     pub(crate) estimate_link: LinkEstimator,
+    pub(crate) locate_chain: OnceLock<ChainLocator>,
     pub(crate) upload_permits: Arc<Semaphore>,
     /// For serving and for backups.
     pub(crate) copy_limiters: [CopyLimiter; 2],
@@ -86,6 +91,7 @@ impl PageService {
             network_runtime: Handle::current(),
             page_runtime: runtime.handle().clone(),
             estimate_link,
+            locate_chain: OnceLock::new(),
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             copy_limiters: [CopyLimiter::new(), CopyLimiter::new()],
             followers: Mutex::default(),
@@ -104,6 +110,11 @@ impl PageService {
             _ = runtime.block_on(listener);
         })?;
         Ok(service)
+    }
+
+    /// Only the first call has an effect. Until then, no request reads the pages of another chain.
+    pub fn set_chain_locator(&self, locate_chain: ChainLocator) {
+        _ = self.locate_chain.set(locate_chain);
     }
 
     pub fn get_store(&self) -> &Arc<PageStore> {

@@ -391,7 +391,10 @@ async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let batch = PageReader::new(services[2].clone(), 0..6, SECTION_BYTES).read_pages(&keys).await;
     assert_eq!((batch.bytes, batch.is_remote), (build_plaintext(0..6).repeat(2), vec![true; 2]));
     for (token, expected_count) in [(0, 74), (7, 64), (8, 0)] {
-        assert_eq!(services[2].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 200]).await, expected_count);
+        assert_eq!(
+            services[2].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 200], &[]).await,
+            expected_count
+        );
     }
 }
 
@@ -426,7 +429,7 @@ async fn page_that_a_copied_source_has_just_stored_is_found() {
         services[1].set_draining_nodes(&(token < 3).then(|| transports[0].get_node_id()).into_iter().collect());
         wait_until(|| services[1].get_status().pending_source_count == 0).await;
         disks[0].write_page(&derive_key(token), 0..4, 0);
-        let token_count = services[1].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 64]).await;
+        let token_count = services[1].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 64], &[]).await;
         assert_eq!(token_count, 64);
     }
 }

@@ -71,6 +71,7 @@ fn list_streams() -> Vec<Vec<u8>> {
     let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
     let (allocation, key) = create_page(fence);
     let restore = PageMessage::Restore(RestoreRequest {
+        page_chains: Vec::new(),
         row_keys: Default::default(),
         slot: 1,
         pages: vec![(allocation, key)],

@@ -55,8 +55,8 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_active_chunks,
-    count_max_sessions, count_pages, count_session_chunks, count_window_rows, list_groups,
+    CacheHits, Chain, ChainId, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity,
+    count_active_chunks, count_max_sessions, count_pages, count_session_chunks, count_window_rows, list_groups,
 };
 use progress::PrefillRate;
 use reuse::RecentConversations;
@@ -200,12 +200,14 @@ pub enum Output {
         slot: u32,
         parent: PageKey,
         tokens: Vec<u32>,
+        page_chains: Vec<ChainId>,
     },
     /// As `FindPages`, but for the tokens up to the last stored checkpoint.
     FindCheckpoint {
         slot: u32,
         parent: PageKey,
         tokens: Vec<u32>,
+        page_chains: Vec<ChainId>,
     },
     /// For the first stage's disk.
     StoreCheckpoint {
@@ -216,6 +218,7 @@ pub enum Output {
     FindSnapshots {
         slot: u32,
         keys: Vec<PageKey>,
+        page_chains: Vec<ChainId>,
     },
     /// For every stage.
     Pages(PageMessage),

@@ -5,10 +5,10 @@ use futures::StreamExt;
 use layerpool_api::MemberCache;
 use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_page_store::{CopyPurpose, MissingBytes, PageService, PageSources, PageStore};
+use layerpool_page_store::{ChainLocation, CopyPurpose, MissingBytes, PageService, PageSources, PageStore};
 use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
-use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey, ShardProfile, Share, Stage};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId, ShardKey, ShardProfile, Share, Stage};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -61,6 +61,8 @@ impl PageCache {
         host: Arc<StageHost>,
         router: Router,
     ) -> Arc<Self> {
+        let (id, views) = (context.get_id(), context.control.watch_view());
+        pages.set_chain_locator(Box::new(move |chain| locate_chain_pages(id, &views.borrow().clone(), chain)));
         let cache = Arc::new(Self { context, pages, host, router });
         tokio::spawn(cache.clone().follow_cache_generation());
         tokio::spawn(cache.clone().follow_page_sources());
@@ -241,6 +243,42 @@ impl PageCache {
         });
         capacities.sum()
     }
+}
+
+/// The nodes from which `node` reads the pages of the chain `id`: the stages of that chain, and those of its standbys,
+/// which have the copies. `None` for the predecessor of one of its own chains, whose pages it follows anyway.
+fn locate_chain_pages(node: NodeId, view: &ControlView, id: ChainId) -> Option<ChainLocation> {
+    let chains = view.deployments.iter().flat_map(|deployment| &deployment.chains);
+    let mut successors = chains.clone().filter(|other| other.predecessor == Some(id));
+    if successors.any(|other| other.chain.stages.iter().any(|stage| stage.node == node)) {
+        return None;
+    }
+    let sets = view.deployments.iter().flat_map(|deployment| &deployment.standby_sets);
+    let mut listed = Vec::from_iter(chains.filter(|other| other.id == id).map(|other| Chain::clone(&other.chain)));
+    listed.extend(sets.filter(|set| set.chain_id == id).flat_map(|set| set.list_chains()));
+    let model = listed.first()?.model;
+    let mut workloads = view.deployments.iter().filter_map(|deployment| deployment.workload.as_ref());
+    let profile = &workloads.find(|workload| workload.model == model)?.profile;
+    let (mut seen, mut nodes) = (BTreeSet::new(), Vec::<(NodeId, BTreeSet<u32>)>::new());
+    let mut stages = Vec::from_iter(listed.iter().flat_map(|chain| &chain.stages));
+    stages.retain(|stage| {
+        let has_failed_path =
+            [(node, stage.node), (stage.node, node)].iter().any(|hop| view.failed_paths.contains(hop));
+        stage.node != node
+            && !has_failed_path
+            && seen.insert((stage.node, stage.first_layer, stage.layer_count, stage.share))
+    });
+    stages.sort_by_key(|stage| stage.first_layer);
+    for stage in stages {
+        let mut sections = BTreeSet::from_iter(profile.list_page_sections(stage.get_layers(), stage.share));
+        sections.extend(profile.list_snapshot_sections(stage.get_layers(), stage.share));
+        sections.extend(profile.locate_prediction_sections().filter(|_| stage.has_prediction_layer));
+        match nodes.iter_mut().find(|(other, _)| *other == stage.node) {
+            Some((_, known_sections)) => known_sections.extend(sections),
+            None => nodes.push((stage.node, sections)),
+        }
+    }
+    Some((get_page_format(model), nodes))
 }
 
 /// The nodes that copy the pages of the layers that `node` has run. `None` until other nodes have all those layers.

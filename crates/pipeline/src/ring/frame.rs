@@ -310,12 +310,14 @@ pub struct SnapshotStoreRequest {
     pub cache_generation: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotRestoreRequest {
     pub slot: u32,
     pub allocation: SnapshotAllocation,
     pub key: PageKey,
     pub timeout: Duration,
+    /// See `EarlierOutput::page_chains`.
+    pub page_chains: Vec<ChainId>,
 }
 
 /// Consecutive pages of one session.
@@ -351,6 +353,8 @@ pub struct RestoreRequest {
     pub page_timeout: Duration,
     /// Of the last rows of `pages`. The stages keep those that they have retained, for a replay.
     pub row_keys: RowKeys,
+    /// See `EarlierOutput::page_chains`.
+    pub page_chains: Vec<ChainId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,8 +12,11 @@ const PROMPT_TOKEN_COST: f32 = 0.05;
 /// Assumed for other requests, and for one whose `max_tokens` is larger.
 const TYPICAL_OUTPUT_TOKENS: u32 = 200;
 /// A conversation leaves its chain only for one that finishes this many times sooner. Speeds are noisy, and a move
-/// takes prefill time from the other chain's users.
+/// stores its pages a second time.
 const MIN_MOVE_GAIN: f32 = 3.0;
+/// Reading a token from another chain counts as this fraction of computing it. That covers slow links, and the layers
+/// of a lost stage that has no backup.
+pub const REMOTE_TOKEN_COST: f32 = 0.25;
 
 /// Orders `routes` by rendezvous hash, so that every router asks the same chains about one conversation. The first
 /// stage's node is hashed, because it tends to outlast a repair of its chain.
@@ -68,7 +71,12 @@ impl ChainEstimate {
 pub fn select_estimate(estimates: &[ChainEstimate], max_tokens: u32) -> Option<usize> {
     let measured = estimates.iter().map(|estimate| estimate.token_seconds).filter(|&seconds| seconds > 0.0);
     let default_token_seconds = measured.reduce(f32::min).unwrap_or(1.0);
+    let holders = estimates.iter().filter(|estimate| estimate.holds_conversation);
+    let new_tokens = holders.map(|estimate| estimate.uncached_tokens).min().unwrap_or(u32::MAX);
     let compute_cost = |estimate: &ChainEstimate| {
+        let remote_tokens = estimate.uncached_tokens.saturating_sub(new_tokens);
+        let uncached_tokens = estimate.uncached_tokens - (remote_tokens as f32 * (1.0 - REMOTE_TOKEN_COST)) as u32;
+        let estimate = ChainEstimate { uncached_tokens, ..*estimate };
         let seconds = estimate.estimate_finish_seconds(max_tokens.min(TYPICAL_OUTPUT_TOKENS), default_token_seconds);
         if estimate.holds_conversation && !estimate.is_overloaded() { seconds / MIN_MOVE_GAIN } else { seconds }
     };
@@ -103,6 +111,7 @@ mod tests {
             (ChainEstimate { has_room: true, ..build_holder(14, 0.01) }, 400, 1),
             (build_holder(11, 0.02), 400, 0),
             (build_holder(11, 0.02), 30_000, 1),
+            (build_holder(14, 0.02), 30_000, 0),
             (build_holder(0, 0.05), 400, 0),
             (build_holder(0, 0.05), 30_000, 1),
         ] {

@@ -112,7 +112,7 @@ async fn add_stored_pages(
         let mut stored_count = host.page_service.count_local_tokens(root_key, &prompt, 0);
         if has_shared_scope {
             let (service, tokens) = (host.page_service.clone(), prompt.clone());
-            let lookup = async move { service.find_last_checkpoint(root_key, &tokens).await };
+            let lookup = async move { service.find_last_checkpoint(root_key, &tokens, &[]).await };
             stored_count = stored_count.min(host.page_service.spawn_task(lookup).await.unwrap_or(0));
         }
         estimate.uncached_tokens = estimate.uncached_tokens.min((prompt.len() - stored_count) as u32);

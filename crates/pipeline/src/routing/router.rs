@@ -19,15 +19,15 @@ use crate::{
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport};
 use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelKey, NodeId, WaitReason};
-use relay::Relay;
+use relay::{MAX_PAGE_CHAIN_COUNT, Relay};
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, Semaphore, mpsc, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-/// Requests that may be open on one node.
-const MAX_REQUEST_COUNT: usize = 1024;
+/// Requests that may be open on one node. The API admits fewer, which leaves room for those of jobs.
+const MAX_REQUEST_COUNT: usize = 4096;
 /// How long a request waits for a chain while none is being loaded.
 pub(crate) const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
@@ -288,6 +288,7 @@ impl Router {
     async fn run_attempt(&self, model: ModelKey, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
         let mut table = self.table.clone();
         let routes = table.borrow_and_update().list_routes(model);
+        let broken_chains = list_broken_chains(&table.borrow(), model, relay.request);
         // A connection to a silent node takes seconds to fail, and its replacement may be active before then.
         let selection = tokio::select! {
             selection = self.select_chain(routes.clone(), relay.request) => selection,
@@ -296,7 +297,11 @@ impl Router {
                 !current.iter().any(|route| routes.contains(route))
             }) => None,
         };
-        let (chain, connection) = selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
+        let (chain, connection, holder) =
+            selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
+        // A failed attempt may have computed a part of the prompt.
+        let page_chains = holder.map_or(broken_chains, |holder| vec![holder]).into_iter().rev().chain(relay.chain);
+        page_chains.for_each(|other| relay.add_page_chain(other));
         self.run_with_moves((model, chain), Some(connection), relay).await
     }
 
@@ -326,12 +331,13 @@ impl Router {
                 offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => (offer.chain, offer.connection),
                 result = self.run_on_chain(chain, connection, relay) => return result,
             };
+            relay.add_page_chain(chain);
             (chain, connection) = (next_chain, Some(next_connection));
         }
     }
 
     /// Returns another chain that has had slots to spare while the request was in the queue of `chain`. Only as many
-    /// requests from the front of a queue move as there are free slots, and no follow-up leaves its cache.
+    /// requests from the front of a queue move as there are free slots.
     async fn find_free_slot(
         &self,
         (model, chain): (ModelKey, ChainId),
@@ -345,7 +351,6 @@ impl Router {
             rank_routes(&mut routes, request.cache_scope, request.conversation_key);
             for &route in routes.iter().take(ROUND_SIZE) {
                 if let Some(offer @ Offer { estimate, .. }) = self.request_offer(route, request).await
-                    && (estimate.holds_conversation || !request.is_follow_up)
                     && (1..=estimate.slot_count.saturating_sub(estimate.request_count))
                         .contains(&queue_position.borrow())
                 {
@@ -355,12 +360,20 @@ impl Router {
         }
     }
 
-    async fn select_chain(&self, routes: Vec<Route>, request: &GenerationRequest) -> Option<(ChainId, Connection)> {
+    /// Also returns the chain that has the most of the request's conversation, if one has answered.
+    async fn select_chain(
+        &self,
+        routes: Vec<Route>,
+        request: &GenerationRequest,
+    ) -> Option<(ChainId, Connection, Option<ChainId>)> {
         if let [route] = routes[..] {
-            return Some((route.chain, self.connect_node(route.first_node).await.ok()?));
+            return Some((route.chain, self.connect_node(route.first_node).await.ok()?, None));
         }
-        let offer = Offer::select_best(self.collect_offers(routes, request).await, request.max_tokens)?;
-        Some((offer.chain, offer.connection))
+        let offers = self.collect_offers(routes, request).await;
+        let holders = offers.iter().filter(|offer| offer.estimate.holds_conversation);
+        let holder = holders.min_by_key(|offer| offer.estimate.uncached_tokens).map(|offer| offer.chain);
+        let offer = Offer::select_best(offers, request.max_tokens)?;
+        Some((offer.chain, offer.connection, holder))
     }
 
     async fn collect_offers(&self, mut routes: Vec<Route>, request: &GenerationRequest) -> Vec<Offer> {
@@ -404,6 +417,17 @@ impl Router {
         let estimate = if request.is_flex { estimate?.include_flex_requests() } else { estimate? };
         Some(Offer { chain: route.chain, connection, estimate })
     }
+}
+
+/// The broken chains that may have served the earlier turns of `request`, the most likely first. They give no estimate.
+fn list_broken_chains(table: &RoutingTable, model: ModelKey, request: &GenerationRequest) -> Vec<ChainId> {
+    let mut routes = Vec::from_iter(table.routes.iter().copied().filter(|route| route.model == model));
+    if !request.is_follow_up || routes.iter().all(|route| !route.is_broken) {
+        return Vec::new();
+    }
+    rank_routes(&mut routes, request.cache_scope, request.conversation_key);
+    let broken_routes = routes.into_iter().take(ROUND_SIZE * MAX_ROUND_COUNT).filter(|route| route.is_broken);
+    broken_routes.map(|route| route.chain).take(MAX_PAGE_CHAIN_COUNT).collect()
 }
 
 fn is_outage(error: &GenerationError) -> bool {

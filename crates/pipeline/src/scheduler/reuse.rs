@@ -66,6 +66,7 @@ impl Scheduler {
             segment_keys: Vec::new(),
             page_timeout,
             row_keys: row_keys.unwrap_or_default(),
+            page_chains: session.stream.page_chains.clone(),
         };
         for (index, tokens) in session.request.prompt[start..token_count].chunks(PAGE_LENGTH).enumerate() {
             if session.has_output() && index + SEGMENTED_PAGE_COUNT >= allocations.len() {
@@ -139,19 +140,19 @@ impl Scheduler {
         let start = cached_count - cached_count % PAGE_LENGTH;
         self.cache.acquire_prefix(&mut session.table, &tokens[..start], false);
         let session = self.slots[slot].insert(session);
-        let token_count = session.get_cacheable_tokens().len();
+        let (token_count, page_chains) = (session.get_cacheable_tokens().len(), session.stream.page_chains.clone());
         match session.state {
             // All rows of an interrupted stream were stored, and a lookup would not find the segments.
             SessionState::FindingPages if session.has_output() => self.start_reading(slot as u32, token_count),
             SessionState::FindingPages if session.request.checkpoint_position.is_some() => {
                 let (parent, tokens) =
                     (self.cache.get_last_key(&session.table), session.request.prompt[start..].into());
-                self.outputs.push_back(Output::FindCheckpoint { slot: slot as u32, parent, tokens });
+                self.outputs.push_back(Output::FindCheckpoint { slot: slot as u32, parent, tokens, page_chains });
             }
             SessionState::FindingPages => {
                 let (parent, tokens) =
                     (self.cache.get_last_key(&session.table), session.get_cacheable_tokens()[start..].to_vec());
-                self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens });
+                self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens, page_chains });
             }
             SessionState::Running => self.start_running(slot, now),
             SessionState::AwaitingPrefix { source, token_count } => {

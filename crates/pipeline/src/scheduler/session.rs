@@ -19,8 +19,8 @@ use crate::{
 };
 use layerpool_page_store::PageKey;
 use layerpool_types::{
-    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, SnapshotTarget,
-    WaitReason, count_pages,
+    CacheScope, ChainId, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters,
+    SnapshotTarget, WaitReason, count_pages,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -42,6 +42,8 @@ pub struct EarlierOutput {
     /// The time since the submission that produced the first of `delivered_tokens`. The stream may preempt newer ones.
     /// Without such tokens, the time that the request has waited for this or other chains, which orders it in a queue.
     pub age: Duration,
+    /// Other chains that may have the pages of the request's conversation. Each stage reads its own layers from them.
+    pub page_chains: Vec<ChainId>,
 }
 
 /// The part of a request that outlasts its sessions.
@@ -57,6 +59,8 @@ pub(super) struct Stream {
     pub start_time: Instant,
     /// The requests that the chain had at its arrival, without the flex tier.
     pub earlier_request_count: usize,
+    /// See `EarlierOutput::page_chains`.
+    pub page_chains: Vec<ChainId>,
     pub turn: Turn,
     /// The page index and key of each segment that the stages may have on disk.
     pub segments: Vec<(usize, PageKey)>,
@@ -100,6 +104,7 @@ impl WaitingRequest {
                 draft_token_count,
                 start_time: now.checked_sub(earlier.age).unwrap_or(now),
                 earlier_request_count: 0,
+                page_chains: earlier.page_chains,
                 turn: Turn::Queued,
                 segments: Vec::new(),
                 snapshot_keys: [None; 2],

@@ -36,7 +36,8 @@ impl Scheduler {
             return self.continue_from_source(slot, now);
         }
         session.state = SessionState::FindingSnapshots;
-        self.outputs.push_back(Output::FindSnapshots { slot: slot as u32, keys });
+        let page_chains = self.slots[slot].as_ref().expect("the slot is occupied").stream.page_chains.clone();
+        self.outputs.push_back(Output::FindSnapshots { slot: slot as u32, keys, page_chains });
     }
 
     /// Answers `Output::FindSnapshots`. Missing entries of `is_stored` are false.
@@ -61,9 +62,10 @@ impl Scheduler {
         };
         session.state = SessionState::ReadingSnapshot(SnapshotTarget { position: position as u32, allocation });
         let (id, start) = (session.stream.id, session.snapshots.source.map_or(0, |source| source.position as usize));
+        let page_chains = session.stream.page_chains.clone();
         let timeout = self.compute_read_timeout(start..position);
         let key = self.derive_snapshot_key(slot, position as u32);
-        let request = SnapshotRestoreRequest { slot: slot as u32, allocation, key, timeout };
+        let request = SnapshotRestoreRequest { slot: slot as u32, allocation, key, timeout, page_chains };
         self.emit_event(id, GenerationEvent::Waiting(WaitReason::ReadingPages));
         self.outputs.push_back(Output::Pages(PageMessage::RestoreSnapshot(request)));
     }

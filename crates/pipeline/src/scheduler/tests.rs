@@ -233,7 +233,7 @@ impl MockChain {
 
     fn answer_read(&mut self, read: Output) {
         match read {
-            Output::FindPages { slot, mut parent, tokens } => {
+            Output::FindPages { slot, mut parent, tokens, .. } => {
                 let mut stored_count = 0;
                 for tokens in tokens.chunks(PAGE_LENGTH) {
                     let length = (1..=tokens.len())
@@ -245,7 +245,7 @@ impl MockChain {
                 }
                 self.scheduler.handle_found_pages(slot, stored_count, self.clock);
             }
-            Output::FindCheckpoint { slot, parent, tokens } => {
+            Output::FindCheckpoint { slot, parent, tokens, .. } => {
                 let is_stored = |&count: &usize| {
                     let key = tokens[..count].chunks(PAGE_LENGTH).fold(parent, |key, tokens| key.derive_child(tokens));
                     self.checkpoints.contains(&key.derive_checkpoint())

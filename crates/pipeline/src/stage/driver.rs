@@ -261,15 +261,21 @@ impl StageDriver {
     fn deliver_output(&mut self, output: Output) {
         match output {
             Output::Event(id, event) => _ = self.clients.get(&id).map(|client| client.send(event)),
-            Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
-            Output::FindCheckpoint { slot, parent, tokens } => self.pages.start_checkpoint_lookup(slot, parent, tokens),
+            Output::FindPages { slot, parent, tokens, page_chains } => {
+                self.pages.start_lookup(slot, parent, tokens, page_chains)
+            }
+            Output::FindCheckpoint { slot, parent, tokens, page_chains } => {
+                self.pages.start_checkpoint_lookup(slot, parent, tokens, page_chains)
+            }
             Output::StoreCheckpoint { key, cache_generation } => self.pages.store_checkpoint(key, cache_generation),
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
             Output::Pages(PageMessage::CancelRestore(slot)) => self.pages.cancel_restore(slot),
             Output::Drafter(id, command) => _ = self.drafter.as_ref().map(|link| link.send((id, command))),
-            Output::FindSnapshots { slot, keys } => self.pages.start_snapshot_lookup(slot, keys),
+            Output::FindSnapshots { slot, keys, page_chains } => {
+                self.pages.start_snapshot_lookup(slot, keys, page_chains)
+            }
             Output::Pages(PageMessage::StoreSnapshot(request)) => self.pages.store_snapshot(request),
             Output::Pages(PageMessage::RestoreSnapshot(request)) => self.pages.start_snapshot_restore(request),
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),

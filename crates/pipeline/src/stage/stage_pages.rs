@@ -24,7 +24,7 @@ use futures::{
 };
 use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
 use layerpool_page_store::{PageKey, PageReader, PageService, PageStore, SegmentLocations, WriteStamp};
-use layerpool_types::{Chain, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
+use layerpool_types::{Chain, ChainId, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
 use queued_writes::QueuedWrites;
 use snapshots::StageSnapshots;
 use std::{
@@ -175,7 +175,7 @@ impl StagePages {
         }
     }
 
-    pub fn start_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>) {
+    pub fn start_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>, chains: Vec<ChainId>) {
         let memory = self.memory.clone();
         // A first stage without KV learns what is stored only from the other stages' attempt to read it.
         let task = self.memory.service.spawn_task(async move {
@@ -187,14 +187,15 @@ impl StagePages {
                 Some(*key)
             });
             memory.queued_writes.wait_for_writes(&Vec::from_iter(keys)).await;
-            memory.service.count_stored_tokens(parent, &tokens).await
+            memory.service.count_stored_tokens(parent, &tokens, &chains).await
         });
         self.await_lookup(slot, task);
     }
 
-    pub fn start_checkpoint_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>) {
+    pub fn start_checkpoint_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>, chains: Vec<ChainId>) {
         let service = self.memory.service.clone();
-        let task = self.memory.service.spawn_task(async move { service.find_last_checkpoint(parent, &tokens).await });
+        let task =
+            self.memory.service.spawn_task(async move { service.find_last_checkpoint(parent, &tokens, &chains).await });
         self.await_lookup(slot, task);
     }
 
@@ -240,11 +241,11 @@ impl StagePages {
         self.snapshots.start_write(request);
     }
 
-    pub fn start_snapshot_lookup(&mut self, slot: u32, keys: Vec<PageKey>) {
+    pub fn start_snapshot_lookup(&mut self, slot: u32, keys: Vec<PageKey>, chains: Vec<ChainId>) {
         let (service, snapshots) = (self.memory.service.clone(), self.snapshots.clone());
         let task = self.memory.service.spawn_task(async move {
             snapshots.queued_writes.wait_for_writes(&keys).await;
-            service.find_pages(&keys).await
+            service.find_pages(&keys, &chains).await
         });
         self.outcomes.push(Box::pin(async move {
             let is_stored = timeout(LOOKUP_TIMEOUT, task).await.unwrap_or(Ok(Vec::new())).ok()?;
@@ -327,12 +328,13 @@ impl PageMemory {
 
     /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
     async fn import_pages(self: &Arc<Self>, request: RestoreRequest) -> RestoreResult {
-        let RestoreRequest { slot, pages, segment_keys, page_timeout, .. } = request;
+        let RestoreRequest { slot, pages, segment_keys, page_timeout, page_chains, .. } = request;
         if self.sections.is_empty() {
             return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
         }
         self.queued_writes.wait_for_writes(&Vec::from_iter(pages.iter().map(|page| page.1))).await;
         let reader = PageReader::new(self.service.clone(), self.sections.clone(), self.section_bytes)
+            .with_chains(&page_chains)
             .with_optional_sections(self.first_prediction_section);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();
         // Permits are taken in page order, so that later batches cannot hold all of them.

@@ -420,3 +420,86 @@ async fn standby_without_copies_computes_the_prompt_again_only_in_the_stages_tha
         assert!(hits.replayed_tokens >= prompt_length as u64 / 64 * 64, "stage {lost_index}: {hits:?}");
     }
 }
+
+impl Cluster {
+    /// Tells every node that the stages of `chain` at `stage_indexes` have its pages.
+    fn set_page_location(&self, chain: &Chain, stage_indexes: &[usize]) {
+        let list_sections = |stage: &Stage| {
+            let snapshot_sections = self.profile.list_snapshot_sections(stage.get_layers(), stage.share);
+            self.profile
+                .list_page_sections(stage.get_layers(), stage.share)
+                .into_iter()
+                .chain(snapshot_sections)
+                .collect()
+        };
+        let stages = stage_indexes.iter().map(|&index| &chain.stages[index]);
+        let nodes = Vec::from_iter(stages.map(|stage| (stage.node, list_sections(stage))));
+        for service in &self.page_services {
+            let (id, nodes) = (chain.compute_id(), nodes.clone());
+            service.set_chain_locator(Box::new(move |other| {
+                (other == id).then(|| (get_page_format(MODEL_HASH), nodes.clone()))
+            }));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_that_moves_to_a_replica_reads_its_pages_and_computes_only_the_lost_layers() {
+    for stage_indexes in [&[0, 1][..], &[1]] {
+        let mut random = ChaCha8Rng::seed_from_u64(9);
+        let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;
+        let (chain, replica) = (cluster.build_chain(1, &[(0, 0), (1, 3)]), cluster.build_chain(1, &[(2, 0), (3, 5)]));
+        cluster.set_page_location(&chain, stage_indexes);
+        let stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 700, 900);
+        let mut events = cluster.submit_request(3, &request);
+        let outcome = Outcome::default().read_until(&mut events, 45).await;
+        cluster.remove_chain(&chain);
+        cluster.table.send_modify(|table| {
+            table.resumable_chains.push(ResumableChain {
+                chain: replica.compute_id(),
+                model: MODEL_HASH,
+                context_tokens: CONTEXT_TOKENS,
+                phase: ChainPhase::Pending,
+                predecessor: None,
+                first_node: replica.stages[0].node,
+                broken_since: None,
+                has_absent_node: false,
+            })
+        });
+        drop(stages);
+        let (outcome, _stages) =
+            tokio::join!(outcome.read_until(&mut events, usize::MAX), cluster.load_standby(&replica));
+        cluster.check_moved_stream(&request, &outcome, 1, &[&chain, &replica]);
+        let hits = cluster.page_services[2].get_status().hits;
+        let token_count = if stage_indexes.len() == 2 { hits.peer_tokens } else { hits.replayed_tokens };
+        assert!(token_count >= 640, "{stage_indexes:?}: {hits:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follow_up_of_a_broken_or_overloaded_chain_reads_its_pages_on_a_replica() {
+    for (architecture, is_broken) in [("llama", true), ("llama", false), ("qwen35moe", true)] {
+        let mut random = ChaCha8Rng::seed_from_u64(10);
+        let mut cluster = Cluster::start_limited_nodes(architecture, Some(0), &mut random).await;
+        let (chain, replica) = (cluster.build_chain(1, &[(0, 0), (1, 3)]), cluster.build_chain(1, &[(2, 0), (3, 5)]));
+        cluster.set_page_location(&chain, &[0, 1]);
+        let _stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 700, 5);
+        let output = collect_outcome(cluster.submit_request(0, &request)).await.tokens;
+        let history = Vec::from_iter(request.prompt.iter().copied().chain(output.iter().map(|token| token.id)));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut other_streams = Vec::new();
+        for conversation_key in (10..22).filter(|_| !is_broken) {
+            let other = GenerationRequest { conversation_key, ..make_request(&mut random, &[], 10, 2000) };
+            other_streams.push(cluster.submit_request(0, &other));
+            other_streams.last_mut().unwrap().recv().await.unwrap();
+        }
+        let _replica_stages = cluster.start_chain(&replica);
+        cluster.table.send_modify(|table| table.routes[0].is_broken = is_broken);
+        let follow_up = GenerationRequest { is_follow_up: true, ..make_request(&mut random, &history, 20, 5) };
+        let outcome = collect_outcome(cluster.submit_request(0, &follow_up)).await;
+        cluster.check_moved_stream(&follow_up, &outcome, 1, &[&replica]);
+        assert!(outcome.cached_tokens >= 630, "{architecture}, {is_broken}: {} cached tokens", outcome.cached_tokens);
+    }
+}

@@ -1,10 +1,14 @@
 //! Where a stream continues after an outage: on its own chain, or on another that its plan lists.
 //!
-//! A replica has to compute the whole conversation again. While a chain that has its pages may return or is loading, a
-//! stream therefore moves to a replica only once it has waited as long as that would take. See `journal/moved-streams.md`.
+//! A replica has to read the conversation's pages, and to compute what a lost stage had alone. While a chain that has
+//! them may return or is loading, a stream therefore moves only once it has waited as long as that is expected to take.
+//! See `journal/moved-streams.md`.
 
 use super::{Offer, RETRY_DELAY, Router, relay::Outage};
-use crate::routing::table::{ResumableChain, Route, RoutingTable};
+use crate::routing::{
+    chain_selection::REMOTE_TOKEN_COST,
+    table::{ResumableChain, Route, RoutingTable},
+};
 use layerpool_transport::Connection;
 use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationRequest, ModelKey};
 use std::{collections::BTreeSet, time::Duration};
@@ -75,7 +79,7 @@ impl InterruptedStream<'_> {
 
 impl Offer {
     fn is_worth_move(&self, waited: Duration) -> bool {
-        self.estimate.has_room && self.estimate.get_prefill_seconds() <= waited.as_secs_f32()
+        self.estimate.has_room && REMOTE_TOKEN_COST * self.estimate.get_prefill_seconds() <= waited.as_secs_f32()
     }
 }
 

@@ -22,6 +22,8 @@ use tokio::{
 
 /// A request that keeps breaking chains is given up after this many outages without progress.
 const MAX_OUTAGE_COUNT: u32 = 10;
+/// Each one costs the stages further connections.
+pub const MAX_PAGE_CHAIN_COUNT: usize = 3;
 
 /// What a request is waiting for.
 #[derive(Clone)]
@@ -47,6 +49,8 @@ pub struct Relay<'a> {
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
     pub chain: Option<ChainId>,
+    /// The chains that may have the pages of its conversation, the most likely first.
+    page_chains: Vec<ChainId>,
     /// The plan to which the request belongs from its first token on.
     plan_epoch: Option<u64>,
     /// The chain that computed the latest token.
@@ -79,6 +83,7 @@ impl<'a> Relay<'a> {
             is_flex: request.is_flex,
             submission_time: Instant::now(),
             chain: None,
+            page_chains: Vec::new(),
             plan_epoch: None,
             output_chain: None,
             outage: watch::Sender::new(None),
@@ -96,6 +101,13 @@ impl<'a> Relay<'a> {
         self.stream.set_chain(Some(chain));
     }
 
+    /// Later submissions name `chain` first among those that may have the conversation's pages.
+    pub fn add_page_chain(&mut self, chain: ChainId) {
+        self.page_chains.retain(|other| *other != chain);
+        self.page_chains.truncate(MAX_PAGE_CHAIN_COUNT - 1);
+        self.page_chains.insert(0, chain);
+    }
+
     /// Submits the request, or the rest of it, and relays its events.
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
@@ -111,6 +123,7 @@ impl<'a> Relay<'a> {
             delivered_tokens: self.output.tokens.clone(),
             draft_tokens: self.output.find_draft(),
             age: if keeps_position { self.arrival_time } else { self.submission_time }.elapsed(),
+            page_chains: self.page_chains.iter().copied().filter(|other| *other != chain).collect(),
         };
         let (was_accepted, is_flex) = (self.was_accepted, self.is_flex);
         let request = match (was_accepted, is_flex) == (self.request.was_accepted, self.request.is_flex) {

@@ -61,7 +61,7 @@ impl MockStates {
     pub fn answer_read(&mut self, read: Output, scheduler: &mut Scheduler, now: Instant) {
         let find_hash = |key: &PageKey| self.disk.iter().find(|(other, _)| other == key).map(|&(_, hash)| hash);
         match read {
-            Output::FindSnapshots { slot, keys } => {
+            Output::FindSnapshots { slot, keys, .. } => {
                 let is_stored = Vec::from_iter(keys.iter().map(|key| find_hash(key).is_some()));
                 scheduler.handle_found_snapshots(slot, &is_stored, now);
             }

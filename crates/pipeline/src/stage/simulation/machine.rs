@@ -208,7 +208,7 @@ impl Machine {
     fn access_disk(&mut self, output: Output) -> Option<PageOutcome> {
         let (mut context, model) = (self.context.lock(), self.executor.get_model_mut());
         match output {
-            Output::FindPages { slot, parent, tokens } => {
+            Output::FindPages { slot, parent, tokens, .. } => {
                 return Some(PageOutcome::Found { slot, token_count: context.count_stored_tokens(parent, &tokens) });
             }
             Output::Pages(PageMessage::Restored(previous)) => {
@@ -217,7 +217,7 @@ impl Machine {
             Output::Pages(PageMessage::Restore(request)) => {
                 self.restores.insert(request.slot, context.restore_pages(model, &request));
             }
-            Output::FindSnapshots { slot, keys } => {
+            Output::FindSnapshots { slot, keys, .. } => {
                 let is_stored = keys.iter().map(|key| context.disk.contains_key(key)).collect();
                 return Some(PageOutcome::FoundSnapshots { slot, is_stored });
             }

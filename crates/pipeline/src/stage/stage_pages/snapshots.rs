@@ -120,7 +120,7 @@ impl StageSnapshots {
 
     /// The result has a `page_count` of 1 if the whole snapshot is in memory.
     pub async fn restore_snapshot(self: Arc<Self>, request: SnapshotRestoreRequest) -> RestoreResult {
-        let is_remote = self.read_snapshot(request).await;
+        let is_remote = self.read_snapshot(&request).await;
         RestoreResult {
             slot: request.slot,
             page_count: is_remote.is_some().into(),
@@ -130,19 +130,20 @@ impl StageSnapshots {
     }
 
     /// Returns whether a section came from another node. As with pages, the wait for the compute thread is not timed.
-    async fn read_snapshot(self: &Arc<Self>, request: SnapshotRestoreRequest) -> Option<bool> {
+    async fn read_snapshot(self: &Arc<Self>, request: &SnapshotRestoreRequest) -> Option<bool> {
         let (mut remaining_time, mut is_remote) = (request.timeout.saturating_add(RESTORE_GRACE_PERIOD), false);
         self.queued_writes.wait_for_writes(&[request.key]).await;
         let _permit = self.read_permits.acquire().await;
         for (first_part, sections) in self.list_files() {
-            let (reader, start_time) =
-                (PageReader::new(self.memory.service.clone(), sections, self.section_bytes), Instant::now());
+            let reader = PageReader::new(self.memory.service.clone(), sections, self.section_bytes);
+            let (reader, start_time, allocation) =
+                (reader.with_chains(&request.page_chains), Instant::now(), request.allocation);
             let batch = timeout(remaining_time, reader.read_pages(&[request.key])).await.ok()?;
             remaining_time = remaining_time.saturating_sub(start_time.elapsed());
             is_remote |= batch.is_remote.first()?;
             let import_parts =
-                move |model: &mut StageModel| model.import_snapshot(request.allocation.index, first_part, &batch.bytes);
-            self.access_current_snapshot(request.allocation, import_parts).await?;
+                move |model: &mut StageModel| model.import_snapshot(allocation.index, first_part, &batch.bytes);
+            self.access_current_snapshot(allocation, import_parts).await?;
         }
         Some(is_remote)
     }
