@@ -2,11 +2,11 @@
 
 use crate::{
     Priority, ShardExchange, StoreError,
-    exchange::{ConnectionCache, RETRY_INTERVAL},
+    exchange::{ConnectionCache, PARENT_TIMEOUT, RETRY_INTERVAL},
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_redirect_timeout, run_blocking},
     store::Shard,
-    swarm::ShardQueue,
+    swarm::{Sender, ShardQueue},
 };
 use layerpool_transport::Connection;
 use layerpool_types::{ByteSelection, ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey};
@@ -44,6 +44,8 @@ const RATE_WINDOW: Duration = Duration::from_secs(2);
 const MIN_SWITCH_BYTES: u64 = 1 << 20;
 /// A peer that sends nothing for this long is left for another holder. It exceeds the uploader's `QUEUE_TIMEOUT`.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A relayed download looks for a sender again at this interval, since a faster node may have finished meanwhile.
+const RELAY_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a download checks that its peer is still a live member.
 const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -81,8 +83,12 @@ impl Burst {
 pub(crate) struct Route {
     /// The peer that has offered the shard, until it is asked.
     offering_peer: Option<NodeId>,
-    /// That peer had no free upload after all, so another shard may be available sooner.
+    /// That peer is still receiving the shard.
+    is_relayed: bool,
+    /// That peer had no free upload after all, or its relay has ended. The shard returns to the queue.
     is_deferred: bool,
+    /// See `PeerDirectory::find_parent`.
+    parent: Option<NodeId>,
     /// A redirect's target, and when it is given up if it stays busy.
     target: Option<(NodeId, Instant)>,
     /// The nodes that redirected since the last holder was selected.
@@ -110,11 +116,12 @@ impl Downloader {
     /// A received shard is synced to disk while the next one arrives.
     pub async fn drain_queue(&mut self, queue: &ShardQueue) -> Result<(), StoreError> {
         let mut sync_tasks = JoinSet::new();
-        while let Some((shard, offering_peer)) = queue.take_shard(&self.exchange, &self.slow_peers).await {
-            let mut route = Route { offering_peer, ..Route::default() };
+        while let Some((shard, sender)) = queue.take_shard(&self.exchange, &self.slow_peers).await {
+            let mut route =
+                Route { reported_bytes: queue.get_reported_bytes(&shard), ..self.start_route(&shard, sender) };
             let received = self.fetch_shard(&shard, &mut route).await?;
             if route.is_deferred {
-                queue.return_shard(shard);
+                queue.return_shard(shard, route.reported_bytes);
                 continue;
             }
             wait_for_sync(&mut sync_tasks).await?;
@@ -123,6 +130,16 @@ impl Downloader {
             }
         }
         wait_for_sync(&mut sync_tasks).await
+    }
+
+    fn start_route(&self, shard: &Shard, sender: Option<Sender>) -> Route {
+        if let Some(Sender { peer, is_relay }) = sender {
+            return Route { offering_peer: Some(peer), is_relayed: is_relay, ..Route::default() };
+        }
+        let is_foreground = self.priority == Priority::Foreground;
+        let parent =
+            is_foreground.then(|| self.exchange.peers.find_parent(shard.model.hash, shard.get_key())).flatten();
+        Route { parent, target: parent.map(|parent| (parent, Instant::now() + PARENT_TIMEOUT)), ..Route::default() }
     }
 
     /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise or `route` is deferred.
@@ -186,6 +203,7 @@ impl Downloader {
                 route.visited.clear();
             }
             let offering_peer = route.offering_peer.take();
+            route.is_relayed &= offering_peer.is_some();
             let selected = offering_peer
                 .or(target.map(|(peer, _)| peer))
                 .or_else(|| self.exchange.select_holder(model, key, &route.rejected));
@@ -207,7 +225,12 @@ impl Downloader {
                 Ok((Response::Bytes, connection)) => {
                     let result;
                     (partial, result) = self.receive_bytes(shard, connection, partial, route).await?;
-                    if let Err(error) = result {
+                    let is_corrupt = result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData);
+                    if route.is_relayed && !is_corrupt && partial.get_missing_bytes() > 0 {
+                        route.is_deferred = true;
+                        sleep(RETRY_INTERVAL * u32::from(result.is_err())).await;
+                        return Ok(None);
+                    } else if let Err(error) = result {
                         self.handle_transfer_error(shard, peer, &error, route).await;
                     }
                 }
@@ -226,6 +249,13 @@ impl Downloader {
                         // A holder without a free upload sends no second copy, so its first recipient is tried again.
                         None => self.reset_rejections(route),
                     }
+                    sleep(RETRY_INTERVAL).await;
+                }
+                Ok((Response::Missing, connection))
+                    if route.parent == Some(peer) && target.is_some_and(|(_, deadline)| Instant::now() < deadline) =>
+                {
+                    self.connections.keep_connection(connection);
+                    route.target = target;
                     sleep(RETRY_INTERVAL).await;
                 }
                 Ok(_) => route.reject_peer(peer),
@@ -278,7 +308,7 @@ impl Downloader {
     }
 
     /// The inner error is the peer's. Stops early, without an error, when a background download has to yield or
-    /// has filled the link.
+    /// has filled the link, and after `RELAY_INTERVAL` of a relay.
     async fn receive_bytes(
         &mut self,
         shard: &Shard,
@@ -287,10 +317,10 @@ impl Downloader {
         route: &mut Route,
     ) -> Result<(PartialShard, io::Result<()>), StoreError> {
         let (exchange, peer) = (&self.exchange, connection.get_peer());
-        let mut paced_until = Instant::now();
+        let (mut paced_until, relay_deadline) = (Instant::now(), Instant::now() + RELAY_INTERVAL);
         let mut window = (Instant::now(), partial.get_offset());
         while partial.get_missing_bytes() > 0 {
-            if self.must_yield() {
+            if self.must_yield() || route.is_relayed && Instant::now() >= relay_deadline {
                 return Ok((partial, Ok(())));
             }
             let expected_bytes_per_second =
@@ -322,13 +352,13 @@ impl Downloader {
             }
             let byte_count = byte_count - unfilled.len();
             exchange.store.count_received_bytes(byte_count as u64);
-            if self.priority == Priority::Foreground {
-                exchange.swarm.record_arrival(shard);
-            }
             let result;
             (result, partial) = run_blocking(move || (partial.append_buffer(byte_count), partial)).await?;
             if let Err(error) = result? {
                 return Ok((partial, Err(error)));
+            }
+            if self.priority == Priority::Foreground {
+                exchange.swarm.record_arrival(shard, partial.get_offset());
             }
             self.report_offset(partial.get_offset(), route);
             if self.burst.fills_link() {
@@ -351,7 +381,7 @@ impl Downloader {
                 }
                 tokio::time::sleep_until(paced_until).await;
             }
-            if window.0.elapsed() >= RATE_WINDOW {
+            if window.0.elapsed() >= RATE_WINDOW && !route.is_relayed {
                 let window_bytes = partial.get_offset() - window.1;
                 let expected_bytes = expected_bytes_per_second * window.0.elapsed().as_secs_f64();
                 let excluded = [&route.rejected[..], &[peer]].concat();

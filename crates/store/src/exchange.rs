@@ -25,6 +25,7 @@ use std::{
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
+    time::Instant,
 };
 
 /// A further connection, or a search for near peers, pays only with at least this much to fetch.
@@ -33,6 +34,8 @@ const MIN_CONNECTION_BYTES: u64 = 4 << 20;
 pub(crate) const SLOW_HOLDER_RATIO: u64 = 4;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// A parent that has not begun to fetch a shard is awaited for this long.
+pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the store needs to know about other nodes. The answers may be stale.
 pub trait PeerDirectory: Send + Sync {
@@ -44,6 +47,9 @@ pub trait PeerDirectory: Send + Sync {
     fn estimate_download_rate(&self, peer: NodeId) -> Option<u64>;
     /// While several chains load `model`, the other nodes that are to hold any of `keys`.
     fn list_swarm_peers(&self, model: ContentHash, keys: &ShardSet) -> Vec<NodeId>;
+    /// While far more nodes need the shard than have it, one that gets it before this node does. The parents form a
+    /// tree, of which only the roots ask the holders.
+    fn find_parent(&self, model: ContentHash, key: ShardKey) -> Option<NodeId>;
     /// Whether most nodes download several times as fast as this one.
     fn has_slow_link(&self) -> bool;
 }
@@ -75,7 +81,8 @@ impl ShardExchange {
     pub fn start_service(store: Store, transport: Transport, peers: Arc<dyn PeerDirectory>) -> Self {
         let download_permits = Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT));
         let mut server = JoinSet::new();
-        let (uploader, swarm) = (Uploader::new(store.clone()), SwarmService::new());
+        let swarm = SwarmService::new();
+        let uploader = Uploader::new(store.clone(), swarm.clone());
         server.spawn(swarm.clone().serve_datagrams(transport.clone(), store.clone(), uploader.clone()));
         server.spawn(uploader.serve_connections(transport.listen_for_service(Service::Shards)));
         let monitor = store.clone().monitor_copies(transport.get_clock());
@@ -207,11 +214,14 @@ impl ShardExchange {
         connections: &mut ConnectionCache,
     ) -> Result<Arc<Model>, StoreError> {
         let (mut rejected, mut is_first_attempt) = (self.history.lock().list_failed_peers(), true);
+        let parent_deadline = Instant::now() + PARENT_TIMEOUT;
         loop {
             if let Some(model) = self.store.find_model(hash) {
                 return Ok(model);
             }
-            let Some(peer) = self.select_holder(hash, ShardKey::Metadata, &rejected) else {
+            let parent = (Instant::now() < parent_deadline).then(|| self.peers.find_parent(hash, ShardKey::Metadata));
+            let parent = parent.flatten().filter(|parent| !rejected.contains(parent));
+            let Some(peer) = parent.or_else(|| self.select_holder(hash, ShardKey::Metadata, &rejected)) else {
                 rejected.clear();
                 tokio::time::sleep(RETRY_INTERVAL).await;
                 continue;
@@ -219,7 +229,7 @@ impl ShardExchange {
             let request = Request::Manifest(hash);
             let answer = connections.ask_peer(self, peer, &request, IO_TIMEOUT);
             // A large manifest looks like a stall on a slow link, so only the first attempt is cut short.
-            let result = match std::mem::take(&mut is_first_attempt) {
+            let result = match parent.is_some() || std::mem::take(&mut is_first_attempt) {
                 true => run_unless_stalled(self, peer, (hash, ShardKey::Metadata), answer).await,
                 false => answer.await,
             };
@@ -228,6 +238,10 @@ impl ShardExchange {
                     connections.keep_connection(connection);
                     let store = self.store.clone();
                     return run_blocking(move || store.add_manifest(manifest)).await?;
+                }
+                Ok((Response::Missing, connection)) if parent.is_some() => {
+                    connections.keep_connection(connection);
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
                 _ => rejected.push(peer),
             }

@@ -3,6 +3,7 @@
 //! A node asks the others that need its shards, by datagram, what they have. It takes from a source only what nobody
 //! else has or is receiving. No node knows the switches, but a reply that crosses a full uplink waits in its queue. So
 //! the first reply names a sender on the same side, and a near node's download is awaited instead of being repeated.
+//! A large shard is not awaited: its recipient relays it to one further node while it arrives, which makes a pipeline.
 
 use crate::{
     ShardExchange, Store,
@@ -11,7 +12,7 @@ use crate::{
     upload::Uploader,
 };
 use layerpool_transport::{Service, Transport};
-use layerpool_types::{ContentHash, NodeId, ShardKey};
+use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, NodeId, ShardKey};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::broadcast,
+    sync::{broadcast, watch},
     time::{Instant, sleep_until, timeout_at},
 };
 
@@ -29,7 +30,9 @@ const MAX_PEER_COUNT: usize = 128;
 /// This many fit a datagram.
 const MAX_KEY_COUNT: usize = 128;
 /// Fewer uploads finish sooner, and their recipients can then pass the shards on.
-pub(crate) const MAX_SWARM_UPLOAD_COUNT: usize = 4;
+const MAX_SWARM_UPLOAD_COUNT: usize = 4;
+/// A smaller shard arrives about as soon as a relay could start.
+const MIN_RELAYED_BYTES: u64 = 16 << 20;
 /// A source with at most this many uploads has bandwidth to spare, for slow nodes and second copies.
 const MAX_IDLE_UPLOAD_COUNT: usize = 1;
 const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
@@ -61,6 +64,39 @@ enum CopyKind {
     Source,
     Stored,
     Arriving,
+    /// It is arriving, and the peer can relay it. This many bytes are there.
+    Relayable(u64),
+}
+
+/// A peer that has offered a shard.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub peer: NodeId,
+    pub is_relay: bool,
+}
+
+/// A foreground download.
+struct Arrival {
+    /// Of its last buffer.
+    time: Instant,
+    /// The bytes in its file. A running relay holds a receiver.
+    offset: watch::Sender<u64>,
+}
+
+/// What the choice of a sender needs to know about a missing shard.
+#[derive(Clone, Copy)]
+struct MissingShard {
+    key: ShardKey,
+    /// The bytes that this node has.
+    offset: u64,
+    source_upload_limit: usize,
+}
+
+/// The most uploads with which a source sends `shard` to a swarm. The recipients of a relayed shard need not finish
+/// before they pass it on, and a few of them may not fill the source's link.
+pub(crate) fn get_upload_limit(shard: &Shard, is_source: bool) -> usize {
+    let is_relayed = shard.get_manifest().byte_count >= MIN_RELAYED_BYTES;
+    if is_source && is_relayed { MAX_UPLOAD_COUNT } else { MAX_SWARM_UPLOAD_COUNT }
 }
 
 struct Reply {
@@ -71,20 +107,29 @@ struct Reply {
 
 /// The part that all fetches of a node share.
 pub(crate) struct SwarmService {
-    /// When each shard's last buffer arrived in a foreground download.
-    arrival_times: Mutex<BTreeMap<ContentHash, Instant>>,
+    arrivals: Mutex<BTreeMap<ContentHash, Arrival>>,
     offers: broadcast::Sender<(NodeId, Instant, Offer)>,
 }
 
 impl SwarmService {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { arrival_times: Mutex::default(), offers: broadcast::Sender::new(2 * MAX_PEER_COUNT) })
+        Arc::new(Self { arrivals: Mutex::default(), offers: broadcast::Sender::new(2 * MAX_PEER_COUNT) })
     }
 
-    pub fn record_arrival(&self, shard: &Shard) {
-        let mut times = self.arrival_times.lock();
-        times.retain(|_, time| time.elapsed() < ARRIVAL_LIFETIME);
-        times.insert(shard.get_hash(), Instant::now());
+    /// The first `offset` bytes of `shard` are in its file.
+    pub fn record_arrival(&self, shard: &Shard, offset: u64) {
+        let (mut arrivals, time) = (self.arrivals.lock(), Instant::now());
+        let arrival = arrivals.entry(shard.get_hash()).or_insert_with(|| Arrival { time, offset: Default::default() });
+        arrival.time = time;
+        arrival.offset.send_replace(offset);
+        arrivals.retain(|_, arrival| arrival.time.elapsed() < ARRIVAL_LIFETIME);
+    }
+
+    /// The bytes of an arriving `shard` that can be read, unless it has a relay already.
+    pub fn start_relay(&self, shard: &Shard) -> Option<watch::Receiver<u64>> {
+        let arrivals = self.arrivals.lock();
+        let arrival = arrivals.get(&shard.get_hash())?;
+        arrival.offset.is_closed().then(|| arrival.offset.subscribe())
     }
 
     pub async fn serve_datagrams(self: Arc<Self>, transport: Transport, store: Store, uploader: Arc<Uploader>) {
@@ -104,12 +149,17 @@ impl SwarmService {
     }
 
     fn find_copy(&self, store: &Store, shard: &Shard) -> Option<CopyKind> {
-        let arrival_time = self.arrival_times.lock().get(&shard.get_hash()).copied();
+        let describe_arrival = |arrival: &Arrival| {
+            let can_relay = arrival.offset.is_closed() && shard.get_manifest().byte_count >= MIN_RELAYED_BYTES;
+            let kind = if can_relay { CopyKind::Relayable(*arrival.offset.borrow()) } else { CopyKind::Arriving };
+            (arrival.time.elapsed() < ARRIVAL_LIFETIME).then_some(kind)
+        };
+        let arriving_kind = self.arrivals.lock().get(&shard.get_hash()).and_then(describe_arrival);
         let index = store.lock_index();
         match index.find_source(shard) {
             Some(_) => Some(CopyKind::Source),
             None if index.has_shard(shard) => Some(CopyKind::Stored),
-            None => (arrival_time?.elapsed() < ARRIVAL_LIFETIME).then_some(CopyKind::Arriving),
+            None => arriving_kind,
         }
     }
 }
@@ -125,6 +175,8 @@ fn send_message(transport: &Transport, peer: NodeId, message: &Message) {
 /// The missing shards of one fetch, which its downloaders share.
 pub(crate) struct ShardQueue {
     shards: Mutex<Vec<Shard>>,
+    /// The progress of the shards that were returned.
+    reported_bytes: Mutex<BTreeMap<ShardKey, u64>>,
     /// The other nodes that need or have these shards. Without any, the shards are taken in order.
     peers: Vec<NodeId>,
     survey: tokio::sync::Mutex<Survey>,
@@ -141,15 +193,20 @@ struct Survey {
 impl ShardQueue {
     pub fn new(shards: Vec<Shard>, peers: Vec<NodeId>) -> Self {
         let survey = Survey { replies: Vec::new(), end_time: Instant::now(), silence_times: BTreeMap::new() };
-        Self { shards: shards.into(), peers, survey: survey.into() }
+        Self { shards: shards.into(), reported_bytes: Mutex::default(), peers, survey: survey.into() }
     }
 
-    pub fn return_shard(&self, shard: Shard) {
+    pub fn return_shard(&self, shard: Shard, reported_bytes: u64) {
+        self.reported_bytes.lock().insert(shard.get_key(), reported_bytes);
         self.shards.lock().push(shard);
     }
 
+    pub fn get_reported_bytes(&self, shard: &Shard) -> u64 {
+        self.reported_bytes.lock().get(&shard.get_key()).copied().unwrap_or(0)
+    }
+
     /// Waits for the next shard to download, and returns it with the peer that has offered it.
-    pub async fn take_shard(&self, exchange: &ShardExchange, slow_peers: &[NodeId]) -> Option<(Shard, Option<NodeId>)> {
+    pub async fn take_shard(&self, exchange: &ShardExchange, slow_peers: &[NodeId]) -> Option<(Shard, Option<Sender>)> {
         if self.peers.is_empty() {
             return Some((self.shards.lock().pop()?, None));
         }
@@ -159,7 +216,7 @@ impl ShardQueue {
         }
         let mut query_time = Instant::now();
         loop {
-            let selection = survey.select_shard(&mut self.shards.lock(), has_slow_link);
+            let selection = survey.select_shard(&exchange.store, &mut self.shards.lock(), has_slow_link);
             if selection.is_some() || self.shards.lock().is_empty() {
                 return selection;
             }
@@ -210,13 +267,28 @@ impl ShardQueue {
 
 impl Survey {
     /// Removes the selected shard from `shards`. First copies precede others, since every chain waits for the last of them.
-    fn select_shard(&mut self, shards: &mut Vec<Shard>, has_slow_link: bool) -> Option<(Shard, Option<NodeId>)> {
+    fn select_shard(
+        &mut self,
+        store: &Store,
+        shards: &mut Vec<Shard>,
+        has_slow_link: bool,
+    ) -> Option<(Shard, Option<Sender>)> {
         let keys = || shards.iter().take(MAX_KEY_COUNT).map(Shard::get_key).enumerate();
-        let options =
-            keys().filter_map(|(index, key)| Some((select_sender(&self.replies, key, has_slow_link)?, index)));
+        let describe_shard = |shard: &Shard| MissingShard {
+            key: shard.get_key(),
+            offset: store.lock_index().files.get(&shard.get_hash()).map_or(0, |file| file.verified_bytes),
+            source_upload_limit: get_upload_limit(shard, true),
+        };
+        let options = keys().filter_map(|(index, _)| {
+            Some((select_sender(&self.replies, describe_shard(&shards[index]), has_slow_link)?, index))
+        });
         if let Some(((_, reply_index), index)) = options.min() {
-            self.replies[reply_index].offer.upload_count += 1;
-            return Some((shards.remove(index), Some(self.replies[reply_index].peer)));
+            let (Reply { peer, offer, .. }, shard) = (&mut self.replies[reply_index], shards.remove(index));
+            offer.upload_count += 1;
+            // A relay is offered to one recipient at a time.
+            let relay = offer.shards.get_mut(&shard.get_key()).filter(|kind| matches!(kind, CopyKind::Relayable(_)));
+            let is_relay = relay.map(|kind| *kind = CopyKind::Arriving).is_some();
+            return Some((shard, Some(Sender { peer: *peer, is_relay })));
         }
         self.replies
             .iter()
@@ -230,19 +302,26 @@ impl Survey {
     }
 }
 
-/// Returns the number of copies of `key` apart from sources, and the index of the reply whose peer should send it now.
-fn select_sender(replies: &[Reply], key: ShardKey, has_slow_link: bool) -> Option<(usize, usize)> {
-    let get_kind = |reply: &Reply| reply.offer.shards.get(&key).copied();
+/// Returns the number of copies of `shard` apart from sources, and the index of the reply whose peer should send it now.
+fn select_sender(replies: &[Reply], shard: MissingShard, has_slow_link: bool) -> Option<(usize, usize)> {
+    let get_kind = |reply: &Reply| reply.offer.shards.get(&shard.key).copied();
     let mut copies = replies.iter().filter(|reply| get_kind(reply).is_some_and(|kind| kind != CopyKind::Source));
     let copy_count = copies.clone().count();
     let max_round_trip =
         copies.next().map_or(Duration::MAX, |near| FAR_ROUND_TRIP_RATIO * near.round_trip + MIN_QUEUE_DELAY);
     let can_send = |reply: &Reply| match get_kind(reply) {
         Some(CopyKind::Source) if copy_count > 0 || has_slow_link => reply.offer.upload_count <= MAX_IDLE_UPLOAD_COUNT,
-        Some(CopyKind::Source | CopyKind::Stored) => reply.offer.upload_count < MAX_SWARM_UPLOAD_COUNT,
-        Some(CopyKind::Arriving) | None => false,
+        Some(CopyKind::Source) => reply.offer.upload_count < shard.source_upload_limit,
+        Some(CopyKind::Stored) => reply.offer.upload_count < MAX_SWARM_UPLOAD_COUNT,
+        Some(CopyKind::Arriving | CopyKind::Relayable(_)) | None => false,
     };
-    Some((copy_count, replies.iter().take_while(|reply| reply.round_trip <= max_round_trip).position(can_send)?))
+    // Only a peer that is ahead of this node, so that relays form no cycle.
+    let can_relay = |reply: &Reply| {
+        matches!(get_kind(reply), Some(CopyKind::Relayable(offset)) if offset > shard.offset)
+            && reply.offer.upload_count < MAX_SWARM_UPLOAD_COUNT
+    };
+    let mut near_replies = replies.iter().take_while(|reply| reply.round_trip <= max_round_trip);
+    Some((copy_count, near_replies.clone().position(can_send).or_else(|| near_replies.position(can_relay))?))
 }
 
 #[cfg(test)]
@@ -261,6 +340,9 @@ mod tests {
             (vec![(20, Source, 3)], true, None),
             (vec![(20, Source, 3), (20, Arriving, 0)], false, None),
             (vec![(1, Source, 1), (1, Arriving, 0)], true, Some(0)),
+            (vec![(1, Source, 3), (1, Arriving, 1), (1, Relayable(11), 0)], false, Some(2)),
+            (vec![(1, Source, 3), (1, Relayable(10), 0)], false, None),
+            (vec![(1, Relayable(11), 0), (1, Stored, 1)], false, Some(1)),
         ] {
             let build_reply = |(milliseconds, kind, upload_count)| Reply {
                 peer: NodeId([0; 32]),
@@ -268,7 +350,8 @@ mod tests {
                 offer: Offer { query_id: 0, upload_count, shards: [(ShardKey::Head, kind)].into() },
             };
             let replies = Vec::from_iter(replies.into_iter().map(build_reply));
-            assert_eq!(select_sender(&replies, ShardKey::Head, has_slow_link).map(|(_, index)| index), expected_index);
+            let shard = MissingShard { key: ShardKey::Head, offset: 10, source_upload_limit: MAX_SWARM_UPLOAD_COUNT };
+            assert_eq!(select_sender(&replies, shard, has_slow_link).map(|(_, index)| index), expected_index);
         }
     }
 }

@@ -8,21 +8,22 @@ use crate::{
     Priority, Store,
     protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, get_confirmation_timeout, run_blocking},
     slice_source::{SelectionReader, SliceHasher, is_selection_of},
-    store::{FileState, Shard},
-    swarm::MAX_SWARM_UPLOAD_COUNT,
+    store::{FileState, Shard, ShardData},
+    swarm::{SwarmService, get_upload_limit},
 };
 use layerpool_transport::{Connection, read_message, write_message};
 use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, NodeId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    fs::File,
     io::{self, BufRead},
     sync::{Arc, Weak},
     time::Duration,
 };
 use tokio::{
     io::AsyncWriteExt,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
     time::{Instant, timeout},
 };
@@ -40,11 +41,14 @@ const MAX_CONNECTION_COUNT: usize = 512;
 /// The allocator would keep the buffers of this many connections after they have closed.
 const BURST_CONNECTION_COUNT: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A relay ends once its own download has stalled for this long, before the recipient takes this node for failed.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Background uploads leave this many uploads to foreground ones.
 const RESERVED_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 2;
 
 pub(crate) struct Uploader {
     store: Store,
+    swarm: Arc<SwarmService>,
     permits: Semaphore,
     slice_hasher: SliceHasher,
     /// For each shard hash, the nodes that it was or is being sent to, and when.
@@ -54,10 +58,11 @@ pub(crate) struct Uploader {
 }
 
 impl Uploader {
-    pub fn new(store: Store) -> Arc<Self> {
+    pub fn new(store: Store, swarm: Arc<SwarmService>) -> Arc<Self> {
         let (recipients, overdue_reads) = Default::default();
         Arc::new(Self {
             store,
+            swarm,
             permits: Semaphore::new(MAX_UPLOAD_COUNT),
             slice_hasher: SliceHasher::new(),
             recipients,
@@ -102,12 +107,9 @@ impl Uploader {
                     _ => Some(Response::Missing),
                 },
                 Request::OfferedShard { model, key, offset } => match self.store.find_shard(model, key) {
-                    Some(shard) if offset <= shard.get_manifest().byte_count => match self.permits.try_acquire() {
-                        Ok(_permit) if self.count_uploads() <= MAX_SWARM_UPLOAD_COUNT => {
-                            self.send_bytes(&mut connection, &shard, None, offset).await.map(|()| None)?
-                        }
-                        _ => Some(Response::Busy),
-                    },
+                    Some(shard) if offset <= shard.get_manifest().byte_count => {
+                        self.serve_offered_shard(&mut connection, &shard, offset).await?
+                    }
                     _ => Some(Response::Missing),
                 },
                 Request::SliceManifest { model, key, selections, member_index } => {
@@ -185,6 +187,52 @@ impl Uploader {
         };
         let Ok(_permit) = timeout(QUEUE_TIMEOUT, wait_for_upload).await else { return Ok(Some(Response::Busy)) };
         self.send_bytes(connection, shard, None, offset).await.map(|()| None)
+    }
+
+    /// Sends or relays the shard at once, or returns `Busy`.
+    async fn serve_offered_shard(
+        &self,
+        connection: &mut Connection,
+        shard: &Shard,
+        offset: u64,
+    ) -> io::Result<Option<Response>> {
+        let is_source = self.store.lock_index().find_source(shard).is_some();
+        let permit = self.permits.try_acquire().ok();
+        let Some(_permit) = permit.filter(|_| self.count_uploads() <= get_upload_limit(shard, is_source)) else {
+            return Ok(Some(Response::Busy));
+        };
+        if self.store.lock_index().has_shard(shard) {
+            return self.send_bytes(connection, shard, None, offset).await.map(|()| None);
+        }
+        let Some(arrived_bytes) = self.swarm.start_relay(shard) else { return Ok(Some(Response::Busy)) };
+        // The open file outlasts the renaming at the end of its download.
+        let path = self.store.get_path(shard.get_hash(), FileState::Partial);
+        let Ok(file) = run_blocking(|| File::open(path)).await? else { return Ok(Some(Response::Busy)) };
+        self.relay_bytes(connection, shard, (ShardData::File(file), arrived_bytes), offset).await.map(|()| None)
+    }
+
+    /// Sends the bytes of a running download from `offset` on, as they arrive. The recipient verifies them.
+    async fn relay_bytes(
+        &self,
+        connection: &mut Connection,
+        shard: &Shard,
+        (mut data, mut arrived_bytes): (ShardData, watch::Receiver<u64>),
+        mut offset: u64,
+    ) -> io::Result<()> {
+        timeout(IO_TIMEOUT, write_message(connection, &Response::Bytes)).await??;
+        let mut buffer = Vec::new();
+        while offset < shard.get_manifest().byte_count {
+            let end = timeout(RELAY_TIMEOUT, arrived_bytes.wait_for(|&end| end > offset)).await?.map(|end| *end);
+            buffer.resize((end.map_err(io::Error::other)? - offset).min(shard.model.buffer_bytes as u64) as usize, 0);
+            let read_buffer = move || (data.read_at(offset, &mut buffer), data, buffer);
+            let result;
+            (result, data, buffer) = self.run_read(shard.model.hash, IO_TIMEOUT, read_buffer).await?;
+            result?;
+            timeout(IO_TIMEOUT, connection.write_all(&buffer)).await??;
+            timeout(IO_TIMEOUT, connection.flush()).await??;
+            offset += buffer.len() as u64;
+        }
+        Ok(())
     }
 
     /// Sends the bytes of `selection`, or returns the response that says why not.

@@ -1,9 +1,9 @@
 //! Tells the store and the pipeline what gossip knows about other nodes.
 
-use layerpool_control::ControlView;
+use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_store::PeerDirectory;
-use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet, Share};
+use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet, Share, Stage};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -12,6 +12,8 @@ use tokio::sync::watch;
 const DEFAULT_BITS_PER_SECOND: u64 = 100_000_000;
 /// A link is slow if the median one is this many times faster.
 const SLOW_LINK_RATIO: u64 = 4;
+/// The nodes that first ask one holder or parent for a shard that many need at once.
+const TREE_FAN_OUT: usize = 8;
 
 pub struct GossipDirectory {
     pub node_id: NodeId,
@@ -54,6 +56,32 @@ impl PeerDirectory for GossipDirectory {
             view.chain.stages.iter().filter(move |stage| stage.list_shards(layer_count).any(|key| keys.contains(&key)))
         });
         stages.map(|stage| stage.node).filter(|&node| node != self.node_id).collect()
+    }
+
+    fn find_parent(&self, model: ContentHash, key: ShardKey) -> Option<NodeId> {
+        let (view, members) = (self.views.borrow().clone(), self.members.borrow().clone());
+        if members.len() <= SMALL_CLUSTER_SIZE || view.workload.as_ref()?.model != model {
+            return None;
+        }
+        // Every node needs the metadata. Parents precede their children in the same order for all shards of weights.
+        let mut nodes = match key {
+            ShardKey::Metadata => Vec::from_iter(members.keys().copied()),
+            _ => {
+                let chains =
+                    view.chains.iter().filter(|each| each.phase == ChainPhase::Pending && each.chain.model == model);
+                let stages = chains.flat_map(|ChainView { chain, .. }| {
+                    let is_recipient = |stage: &&Stage| {
+                        stage.list_shard_shares(chain.get_layer_count()).any(|part| part == (key, Share::WHOLE))
+                    };
+                    chain.stages.iter().filter(is_recipient)
+                });
+                stages.map(|stage| stage.node).collect()
+            }
+        };
+        nodes.retain(|id| members.get(id).is_some_and(|member| member.state == MemberState::Alive));
+        let root_count = TREE_FAN_OUT * self.list_holders(model, key).len().max(1);
+        let index = nodes.iter().position(|id| *id == self.node_id)?;
+        Some(nodes[index.checked_sub(root_count)? / TREE_FAN_OUT])
     }
 
     fn has_slow_link(&self) -> bool {

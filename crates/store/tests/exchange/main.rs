@@ -3,6 +3,7 @@
 mod copies;
 mod ranges;
 mod slices;
+mod spreading;
 
 use futures::future::join_all;
 use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, SourceHandle, Store, StoreError};
@@ -100,6 +101,9 @@ type Announced = Arc<Mutex<Vec<(NodeId, Store)>>>;
 /// The nodes that load each model together.
 static SWARMS: Mutex<BTreeMap<ContentHash, Vec<NodeId>>> = Mutex::new(BTreeMap::new());
 
+/// The parent of each node that has one.
+static PARENTS: Mutex<BTreeMap<NodeId, NodeId>> = Mutex::new(BTreeMap::new());
+
 /// In bits per second, for the nodes that have a slow link.
 static UPLINK_RATES: Mutex<BTreeMap<NodeId, u64>> = Mutex::new(BTreeMap::new());
 
@@ -132,6 +136,10 @@ impl PeerDirectory for TestDirectory {
 
     fn list_swarm_peers(&self, model: ContentHash, _: &ShardSet) -> Vec<NodeId> {
         SWARMS.lock().get(&model).into_iter().flatten().copied().filter(|id| *id != self.0).collect()
+    }
+
+    fn find_parent(&self, _: ContentHash, _: ShardKey) -> Option<NodeId> {
+        PARENTS.lock().get(&self.0).copied()
     }
 
     fn has_slow_link(&self) -> bool {
