@@ -32,6 +32,8 @@ use std::{
 
 /// One node in this many may arrive late or be unmeasured without delaying a change.
 const NODES_PER_STRAGGLER: usize = 20;
+/// More repairs at once commit without standbys, whose search would prolong the outage. A pool report adds them.
+const MAX_PROTECTED_REPAIR_COUNT: usize = 8;
 
 /// What the planner's results depend on, apart from link estimates and holdings.
 #[derive(Default, PartialEq)]
@@ -440,8 +442,13 @@ impl Planning {
             self.candidate_count += 1;
             let hash = ContentHash::hash_value(&(step.next_state.version, step.deployment.id, self.candidate_count));
             let id = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
-            jobs.push(self.build_job(step, paths, Task::Standbys(id, workload.clone(), replacements.clone())));
-            self.candidates.push(Candidate::new(step, id, workload, preconditions, replacements));
+            let repair_count = replacements.iter().filter(|replacement| !replacement.is_optional).count();
+            let mut candidate = Candidate::new(step, id, workload.clone(), preconditions, replacements.clone());
+            match repair_count > MAX_PROTECTED_REPAIR_COUNT {
+                true => candidate.omit_standbys(),
+                false => jobs.push(self.build_job(step, paths, Task::Standbys(id, workload, replacements))),
+            }
+            self.candidates.push(candidate);
         }
     }
 
@@ -464,7 +471,13 @@ impl Planning {
         (change, replaced): (&Change, &[ChainId]),
         reserve_chains: &[Chain],
     ) -> Duration {
-        let (state, &Change { transfer_seconds, reload_seconds, .. }) = (&step.deployment, change);
+        let (state, &Change { mut transfer_seconds, mut reload_seconds, .. }) = (&step.deployment, change);
+        // Many chains compete for the spares of their standbys, and a short transfer to another one is no reason to wait.
+        if self.inputs.preconditions.chains.len() > 1
+            && transfer_seconds < Timer::SilenceGrace.get_duration().as_secs_f64()
+        {
+            reload_seconds += std::mem::take(&mut transfer_seconds);
+        }
         let old_slot_count: u32 =
             replaced.iter().filter_map(|id| state.chains.get_row(id)).map(|chain| chain.slot_count).sum();
         let loses_slots = change.count_added_slots() < old_slot_count;

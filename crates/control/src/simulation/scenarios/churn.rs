@@ -1,9 +1,10 @@
 //! Clusters of several chains, of which one or another is always being repaired.
 
 use super::demand::{build_long_workload, start_expanded};
-use crate::simulation::{World, machine::get_machine_index};
+use crate::simulation::{World, machine::get_machine_index, steps::build_host_fleet};
 use layerpool_types::{Availability, ChainPhase};
-use std::time::Duration;
+use rand::seq::IteratorRandom;
+use std::{collections::BTreeSet, time::Duration};
 
 /// Four chains of three machines with running streams, and `spare_count` spares.
 fn start_replicas(seed: u64, spare_count: usize) -> World {
@@ -83,4 +84,38 @@ fn spares_that_die_with_the_leader_do_not_delay_a_repair() {
         world.wait_until(30, |world| world.get_epoch() > epoch && world.has_phase(ChainPhase::Pending))
     });
     assert!(delay_with_spares < delay + Duration::from_secs(1), "{delay_with_spares:?} against {delay:?}");
+}
+
+/// `SIMULATED_NODES` changes the number of machines.
+#[test]
+fn all_slots_serve_soon_after_a_tenth_of_the_machines_die_with_the_leader() {
+    let host_count: usize = std::env::var("SIMULATED_NODES").map_or(120, |text| text.parse().unwrap());
+    for has_streams in [false, true] {
+        let (mut world, slot_count) =
+            (World::new(1, &build_host_fleet(host_count), None), host_count as u32 * 27 / 100);
+        world.wait_until(60, World::has_recovered);
+        world.select_workload(0, build_long_workload(slot_count));
+        world.wait_until(60, |world| world.count_serving_slots() == slot_count && world.has_recovered());
+        world.run_seconds(15);
+        world.stream_start_time = has_streams.then_some(world.now);
+        world.run_seconds(2);
+        let voters = world.list_voter_machines();
+        let mut targets = (1..=host_count)
+            .filter(|index| !voters.contains(index))
+            .choose_multiple(&mut world.random, host_count / 10);
+        targets.push(world.get_leader_index());
+        world.kill_processes(targets.clone());
+        let delay = world.wait_until(15, |world| {
+            let stages = world.list_phase_machines(ChainPhase::Active);
+            world.count_serving_slots() == slot_count && stages.iter().all(|index| !targets.contains(index))
+        });
+        println!("all slots after {delay:?}; with streams: {has_streams}");
+        assert_eq!(world.streams.failure_count, 0);
+        world.wait_until(60, |world| {
+            let placement = world.checker.newest.get_default_placement();
+            let protected_sets =
+                placement.iter_standby_sets().filter(|set| set.is_current() && !set.list_standbys().is_empty());
+            BTreeSet::from_iter(protected_sets.map(|set| set.chain_id)).len() == world.list_chain_ids().len()
+        });
+    }
 }
