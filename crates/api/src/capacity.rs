@@ -3,7 +3,8 @@
 /// For the cluster: a full queue of other nodes' requests, chain links, shard transfers and files.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 192;
 const MIN_CONNECTION_COUNT: u64 = 16;
-const MAX_CONNECTION_COUNT: u64 = 1280;
+/// They admit 2,560 open requests, of which one caller gets 2,048.
+const MAX_CONNECTION_COUNT: u64 = 3200;
 /// Each admission scans the open requests.
 const MAX_OVERFLOW_COUNT: u64 = 4096;
 /// Measured for a connection that is uploading.
@@ -67,7 +68,10 @@ mod tests {
 
     #[test]
     fn the_scarcer_resource_limits_the_requests() {
-        let limits = [(65_536, 100 << 20), (65_536, 0), (256, u64::MAX)];
-        assert_eq!(limits.map(|(descriptors, bytes)| Capacity::new(descriptors, bytes).request_count), [1024, 350, 25]);
+        let limits = [(65_536, 400 << 20), (65_536, 100 << 20), (65_536, 0), (256, u64::MAX)];
+        assert_eq!(
+            limits.map(|(descriptors, bytes)| Capacity::new(descriptors, bytes).request_count),
+            [2560, 1082, 350, 25]
+        );
     }
 }

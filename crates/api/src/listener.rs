@@ -1,6 +1,7 @@
 //! Accepts HTTP connections, and closes idle and stalled ones so that they cannot exhaust the node's descriptors or memory.
 
 mod interim;
+mod refusal;
 mod socket;
 mod table;
 
@@ -123,6 +124,7 @@ async fn accept_connections(
     shutdown: CancellationToken,
 ) {
     let mut refusal_time = Instant::now() + BACKLOG_TIMEOUT;
+    let refusal_permits = Arc::new(tokio::sync::Semaphore::new(refusal::MAX_REFUSAL_COUNT));
     loop {
         let start_time = Instant::now();
         let result = socket.accept().await;
@@ -137,6 +139,9 @@ async fn accept_connections(
                     let task =
                         serve_connection(stream, address, router.clone(), acceptor.clone(), table.clone(), connection);
                     tokio::spawn(abort.run_until_cancelled_owned(task));
+                } else {
+                    let (permit, acceptor) = (refusal_permits.clone().acquire_owned().await, acceptor.clone());
+                    tokio::spawn(async move { (refusal::refuse_connection(stream, acceptor).await, permit).0 });
                 }
             }
             Err(error) => {

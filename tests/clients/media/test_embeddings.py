@@ -316,7 +316,7 @@ def test_status_reports_weights_that_are_missing_after_a_restart(tmp_path):
 
 
 def test_simultaneous_chunks_beyond_the_limit_of_open_requests_are_all_embedded(tmp_path):
-    """The node has 1,280 connections for 1,024 open requests, of which one caller gets 819."""
+    """A budget of 5 GB admits about 1,400 open requests, of which one caller gets 80%."""
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with LocalCluster(tmp_path) as cluster:
         node, encoder = cluster.start_nodes(["4GB", "5GB"], "--model", "synthetic:micro", "--context", 256)
