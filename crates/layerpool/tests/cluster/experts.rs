@@ -50,38 +50,44 @@ async fn chain_and_group_with_experts_on_disk_equal_the_reference() -> Result<()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_outlasts_damaged_truncated_and_deleted_shards_which_are_repaired() -> Result<()> {
+    check_shard_repairs(CHAIN).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_of_a_group_outlasts_damaged_truncated_and_deleted_slices_which_are_repaired() -> Result<()> {
+    check_shard_repairs(GROUP).await
+}
+
+async fn check_shard_repairs(placement: &str) -> Result<()> {
     type DamageFunction = fn(&Path, &[u8]) -> std::io::Result<()>;
     let damage_functions: [DamageFunction; 3] = [
         |path, bytes| fs::write(path, Vec::from_iter(bytes.iter().map(|byte| byte ^ 1))),
         |path, bytes| fs::write(path, &bytes[..bytes.len() / 10]),
         |path, _| fs::remove_file(path),
     ];
-    for placement in [CHAIN, GROUP] {
-        let (directory, mut records) = (tempfile::tempdir()?, Vec::new());
-        let cluster = start_cluster(placement, directory.path()).await?;
-        let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
-        for (seed, damage_file) in (0..).zip(damage_functions) {
-            let (mut files, mut result) = (Vec::new(), None);
-            for entry in fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))? {
-                let path = entry?.path();
-                // Backups of the other node's layers may still be arriving.
-                if path.extension().is_none() && fs::metadata(&path)?.len() > 5_000_000 {
-                    files.push((fs::read(&path)?, path));
-                }
+    let (directory, mut records) = (tempfile::tempdir()?, Vec::new());
+    let cluster = start_cluster(placement, directory.path()).await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    for (seed, damage_file) in (0..).zip(damage_functions) {
+        let (mut files, mut result) = (Vec::new(), None);
+        for entry in fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))? {
+            let path = entry?.path();
+            // Backups of the other node's layers may still be arriving.
+            if path.extension().is_none() && fs::metadata(&path)?.len() > 5_000_000 {
+                files.push((fs::read(&path)?, path));
             }
-            let observe_record = |record: &RequestRecord| {
-                if record.chunk_times.len() >= 5 && result.is_none() {
-                    result = Some(files.iter().try_for_each(|(bytes, path)| damage_file(path, bytes)));
-                }
-            };
-            let record = client.observe_request(create_single_turn_request(100, 400, seed), observe_record).await;
-            result.expect("the stream has five chunks")?;
-            assert_eq!(record.outcome, Outcome::Completed);
-            let is_repaired = |(expected, path): &&(Vec<u8>, _)| fs::read(path).is_ok_and(|actual| actual == *expected);
-            assert!(files.iter().filter(is_repaired).count() >= 3, "damage {seed} in {placement}");
-            records.push(record);
         }
-        verify_records(&cluster, &records).await?;
+        let observe_record = |record: &RequestRecord| {
+            if record.chunk_times.len() >= 5 && result.is_none() {
+                result = Some(files.iter().try_for_each(|(bytes, path)| damage_file(path, bytes)));
+            }
+        };
+        let record = client.observe_request(create_single_turn_request(100, 400, seed), observe_record).await;
+        result.expect("the stream has five chunks")?;
+        assert_eq!(record.outcome, Outcome::Completed);
+        let is_repaired = |(expected, path): &&(Vec<u8>, _)| fs::read(path).is_ok_and(|actual| actual == *expected);
+        assert!(files.iter().filter(is_repaired).count() >= 3, "damage {seed} in {placement}");
+        records.push(record);
     }
-    Ok(())
+    verify_records(&cluster, &records).await
 }
