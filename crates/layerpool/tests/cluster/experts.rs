@@ -5,6 +5,7 @@ use layerpool_model::SyntheticSpec;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Reference, Testbed,
     load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
+    status::ClusterStatus,
 };
 use std::{fs, path::Path, time::Duration};
 
@@ -90,4 +91,24 @@ async fn check_shard_repairs(placement: &str) -> Result<()> {
         records.push(record);
     }
     verify_records(&cluster, &records).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_node_is_healthy_only_with_its_pinned_weights_and_then_fills_its_caches() -> Result<()> {
+    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 64);
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    let weight_bytes = cluster.wait_until_serving(TIMEOUT).await?.chains[0].stages[0].weight_bytes;
+    let node = &mut cluster.nodes[0];
+    node.kill_process();
+    node.start_process()?;
+    // Any pause between two polls could hide the loading.
+    tokio::time::timeout(TIMEOUT, async { while node.endpoint.check_health().await.is_err() {} }).await?;
+    // A layer gets its cache once its pinned weights are in memory.
+    assert_eq!(node.endpoint.fetch_status().await?.local.experts.layer_count, 96);
+    let is_full = |status: &ClusterStatus| status.local.experts.resident_bytes == status.local.experts.total_bytes;
+    cluster.wait_for_status("the caches fill without a request", TIMEOUT, is_full).await?;
+    let resident_bytes = cluster.nodes[0].measure_resources()?.anonymous_bytes;
+    assert!(resident_bytes >= weight_bytes, "{resident_bytes} bytes are resident, expected {weight_bytes}");
+    Ok(())
 }

@@ -228,10 +228,13 @@ async fn restart_of_all_nodes_restores_the_plan_without_transfer() -> Result<()>
     verify_records(&testbed, &records).await
 }
 
+/// Over 127 MB, all of it pinned.
+const DENSE_SOURCE: &str = "synthetic:tiny,layers=30";
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_node_is_healthy_only_once_its_layers_are_in_memory() -> Result<()> {
     let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 64);
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), DENSE_SOURCE, 1, 64);
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
     let weight_bytes = cluster.wait_until_serving(TIMEOUT).await?.chains[0].stages[0].weight_bytes;
     let node = &mut cluster.nodes[0];
@@ -247,8 +250,8 @@ async fn restarted_node_is_healthy_only_once_its_layers_are_in_memory() -> Resul
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_node_reports_serving_while_a_stage_reloads_without_a_leader() -> Result<()> {
     let testbed = Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?;
-    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 64);
-    options.node_arguments.push(testbed.write_placement([("node-0", 96)])?);
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), DENSE_SOURCE, 1, 64);
+    options.node_arguments.push(testbed.write_placement([("node-0", 30)])?);
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..3)?;
     cluster.nodes[1..].iter_mut().for_each(|node| node.extra_arguments.clear());
     cluster.start_creator().await?;
