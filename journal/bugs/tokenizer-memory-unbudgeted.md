@@ -53,7 +53,8 @@ kept serving, schemas included, and status named the shortfall.
 A node without layers is in no plan, so it [checks its own budget](tokenizer-of-node-without-layers.md).
 
 **The source's encoded shard** stayed in memory beside the decoded one. As the executable grew, the first test below reached 68.5 MB against its limit of 68.1.
-That copy is now in an unnamed file.
+That copy is now in an unnamed file. With jobs and the expert cache, the test reached 70.6 MB, of which about 40 were pages of the executable.
+The crates that compute no rows are now optimized for size, which saves 3.5 MB of those pages in a debug build. The effect on a release build's request rate was not measured.
 
 **Tests.** In crates/layerpool/tests/cluster/model_sources.rs: `source_of_a_large_vocabulary_stays_within_the_fixed_overhead`, `last_stage_shares_its_tokenizer_with_the_api`
 and the former expected failure `last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget`, which now also enforces a schema.
