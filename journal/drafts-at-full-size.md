@@ -16,6 +16,25 @@ No run had used drafts at that size: random weights have no drafter, and no real
 The lower of the two counts. [testbed.md](../docs/testbed.md#drafts) has the commands. Granite's drafter matched 73.5% of 3,757 tokens; 38% of them had a confidence above 0.95, and matched in 98%.
 Two of the 20 recorded answers looped until their limit, and had half of all words. They were left out. On answers of 40 tokens, the acceptance was 68.8%.
 
+## Measured
+
+Six chats and 18 requests on 21 or 22 shared Zen 4 VMs, one run each. **The goal is missed: about a third of the roofline instead of half.**
+
+| | Build | Tokens/s | Of the roofline, % | First token p50; p95, s | Stages busy, % | Of that: accepted; dropped works, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `synthetic:studio` without a drafter | 9e9df80f | 0.89 | | 10.2; 112 | 35 | |
+| The same with **the replay** | d246150f | 1.59 | 35 | 11.9; 141 | 64 | 36; 12 |
+| Widened Granite with its drafter | 9e9df80f | 1.31 | 34 | 8.0; 113 | 62 | 35; 7 |
+
+The replay's 18 answers equal those without drafts. 9e9df80f has the reserve and the larger shortlist below, and d246150f all changes. Granite's first stage was slow and 94% busy until it was replaced.
+The simulation gives 1.86 to 1.90 for such machines at constant speeds. On Zen 5 its gain falls from 1.86 to 1.52 with `--drift 10`; the measured one is 1.79. With drafts the slowest stage sets the rate, so moving layers
+off a slow one is the largest remaining gain: [observed-speed.md](observed-speed.md). The counters' queueing, 856 ms a token, includes the speculative works' waits for idle time, and is no token's delay.
+
+**The studio's 14 hosts on one memory bus** (`testbed chat`, factor 4, `--history-tokens 6000`, eight requests, 708e5c54) got 1.42 and 1.48 tokens/s with the Q3_K_M drafter, and 1.39 and 1.52 without: **1.02 and 0.98.**
+A third pair lost its run without a drafter to a timeout, and had 1.39 with it. The p99 gap was 1.17 and 1.33 times as long. Every answer equalled the reference. The simulation's 1.16 is for six stages in both cases.
+Here the planner took 11 stages without the drafter and 14 with it, whose trips computed 11 to 18% longer and spent 32 ms more on links. So a drafter still gains nothing there, and can lose a little.
+The planner of [busiest-stage.md](busiest-stage.md) also took 13 stages, and stays unmerged. Untried: accepting a placement for drafts only if it is nearly as fast without them.
+
 ## Each change by itself
 
 **These figures are simulated,** over four to six seeds of 18 requests at an acceptance of 0.74, with `--draft synthetic:studio,layers=1`. Differences below 1% are noise.
