@@ -24,6 +24,11 @@ The chunks of that **replay** pass the other stages without computing. Without r
 - **Pages that a stage could not restore are zeroed.** Before, the scheduler freed and allocated them again, which did that. A replay keeps them, and their unused rows would have been stored with another scope's KV.
 - **Reported rows are pinned,** since the streams that resume first would evict those of the others.
 
+## Checks and gain
+
+The pipeline's simulator loses machines with their latest pages or all of them, also first stages and members. Besides its default seeds, 120 seeds in each of four configurations were exact.
+The gain in time was not measured. In the timed takeovers the copies were complete or one to three rows late, so replays saved nothing that shows.
+
 ## Limits
 
 - The unit is a stage. A neighbor that adds a lost layer to its own computes its own again too.

@@ -118,3 +118,24 @@ The goal of 5 s more than a usual gap was missed by 0.8 to 3.3 s. The rows of 40
 Only a second disk shortens that, and a single lost layer cannot be shared. Recomputation does not matter here, since the copies were under a second late.
 
 Every standby was ready at all readings under load, in both builds. From 10 s after the kill on, each 10 s had 90 to 107% of the new mean rate, and 82 to 107% of the earlier one.
+The first eight answers of each of the three runs equalled the reference.
+
+### On separate machines
+
+Twenty virtual machines with 8 cores, budgets of 15 GB and links of about 2 Gbit/s held `synthetic:studio,layers=40` in shard files, two copies of each, without groups. The nodes that had generated the shards had left.
+Under 40 chats, a middle stage was killed. Two survivors took one layer each, with 2.9 GB of experts on disk. This is one run, and its answers were not compared with the reference.
+
+| Phase | Seconds |
+| --- | --- |
+| Detection and plan | 0.7 |
+| Load, until the activation | 2.6 |
+| Restore of the KV | 0.7 |
+| First token's trip, which reads the experts | 3.6 for the median stream, 5.1 for the last |
+| **Longest gap** | **9.1, against 1.0 without a fault** |
+
+No stream failed, and no row was computed twice. The rate was 60 tokens/s before, and 53 to 59 in each 10 s from the second on. Every standby was ready at all 79 readings under load.
+The chain was back in memory 6 s after the plan for the returned machine.
+
+In a second run, the first stage was killed. The longest gap was 7.8 s, and the rate then 38 to 45 tokens/s, with 23 in the 10 s in which a further plan loaded.
+
+The standbys took about 12 minutes to become ready at first, and 8 after that return, in an idle cluster. [Their copies are slow](bugs/standby-copies-are-slow.md).

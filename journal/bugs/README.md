@@ -606,6 +606,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [Standbys take minutes to become ready again](standby-copies-are-slow.md)
 - [A failed link between two members of a group is neither named nor repaired](failed-member-link-not-repaired.md)
 - [A follow-up after a change of groups can compute its unfinished page again](regrouping-misses-last-page.md)
 - [Smaller differences between groups or shared prompts and their documents](group-and-prompt-remainders.md)
