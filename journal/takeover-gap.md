@@ -136,6 +136,7 @@ Under 40 chats, a middle stage was killed. Two survivors took one layer each, wi
 No stream failed, and no row was computed twice. The rate was 60 tokens/s before, and 53 to 59 in each 10 s from the second on. Every standby was ready at all 79 readings under load.
 The chain was back in memory 6 s after the plan for the returned machine.
 
-In a second run, the first stage was killed. The longest gap was 7.8 s, and the rate then 38 to 45 tokens/s, with 23 in the 10 s in which a further plan loaded.
+In a second run, the first stage was killed. The longest gap was 7.8 s, and the rate fell from 60 tokens/s to between 38 and 46, with 5.3 GB on disk.
+Ten seconds after that takeover, the planner committed a chain with half as many bytes on disk. Its reason says that the pool has more memory, although no machine had arrived.
 
 The standbys took about 12 minutes to become ready at first, and 8 after that return, in an idle cluster. [Their copies are slow](bugs/standby-copies-are-slow.md).
