@@ -298,6 +298,11 @@ impl<'a> Context<'a> {
 }
 
 impl PoolNode {
+    /// Whether it can hold layers once it has measured its speed.
+    pub(crate) fn is_unmeasured(&self) -> bool {
+        self.is_present && self.speed.is_none() && self.availability == Availability::Available
+    }
+
     /// Whether a new chain may name this node. One on battery only keeps the layers that it has.
     pub(crate) fn can_hold_layers(&self) -> bool {
         self.is_present

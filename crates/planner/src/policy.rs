@@ -159,7 +159,7 @@ impl Planner {
             .iter()
             .map(|current| (current.chain.compute_id(), current.stream_epoch, current.standbys.len()));
         let key: CacheKey = chain_keys.zip(healths.iter().copied()).collect();
-        let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
+        let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers() || node.is_unmeasured());
         let fingerprints: BTreeMap<NodeId, NodeFingerprint> =
             usable.map(|(&id, node)| (id, build_fingerprint(node))).collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &fingerprints));

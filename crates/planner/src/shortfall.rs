@@ -57,9 +57,7 @@ pub(crate) fn find_shortfall(context: &Context) -> PlacementError {
 
 /// The nodes that will take layers once they have measured their speed, which a packing does not need.
 fn list_unmeasured_hosts<'a>(context: &Context<'a>) -> impl Iterator<Item = Host<'a>> {
-    let is_unmeasured =
-        |node: &PoolNode| node.is_present && node.speed.is_none() && node.availability == Availability::Available;
-    context.pool.nodes.iter().filter(move |(_, node)| is_unmeasured(node)).map(|(&id, node)| Host {
+    context.pool.nodes.iter().filter(|(_, node)| node.is_unmeasured()).map(|(&id, node)| Host {
         id,
         node,
         speed: ComputeSpeed::default(),

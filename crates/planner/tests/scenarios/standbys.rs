@@ -228,6 +228,11 @@ fn standby_whose_shards_do_not_fit_a_disk_is_replaced_once_a_spare_has_room() {
 fn shortfall_counts_the_machines_that_are_not_measured_yet() {
     let mut simulation = build_simulation(&["node 4 1.5 50 CABLE"]);
     simulation.pool.nodes.values_mut().for_each(|node| node.speed = None);
+    simulation.set_presence("node", false);
+    simulation.set_presence("node-0", true);
+    simulation.run_second();
+    assert!(matches!(simulation.error, Some(PlacementError::Memory { .. })), "{:?}", simulation.error);
+    simulation.set_presence("node", true);
     simulation.run_second();
     assert_eq!(simulation.error, Some(PlacementError::Unmeasured));
 }
