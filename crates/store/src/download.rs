@@ -2,7 +2,7 @@
 
 use crate::{
     Priority, ShardExchange, StoreError,
-    exchange::{ConnectionCache, PARENT_TIMEOUT, RETRY_INTERVAL},
+    exchange::{ConnectionCache, RETRY_INTERVAL},
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_redirect_timeout, run_blocking},
     store::Shard,
@@ -59,6 +59,8 @@ pub(crate) struct Downloader {
     pub connections: ConnectionCache,
     /// Peers that were too slow for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
+    /// From then on, it asks only the announced holders.
+    pub parent_deadline: Instant,
     pub burst: Burst,
     /// Present while it downloads a slice.
     pub selection: Option<ByteSelection>,
@@ -136,10 +138,11 @@ impl Downloader {
         if let Some(Sender { peer, is_relay }) = sender {
             return Route { offering_peer: Some(peer), is_relayed: is_relay, ..Route::default() };
         }
-        let is_foreground = self.priority == Priority::Foreground;
-        let parent =
-            is_foreground.then(|| self.exchange.peers.find_parent(shard.model.hash, shard.get_key())).flatten();
-        Route { parent, target: parent.map(|parent| (parent, Instant::now() + PARENT_TIMEOUT)), ..Route::default() }
+        if self.priority == Priority::Background || Instant::now() >= self.parent_deadline {
+            return Route::default();
+        }
+        let parent = self.exchange.peers.find_parent(shard.model.hash, shard.get_key());
+        Route { parent, target: parent.map(|parent| (parent, self.parent_deadline)), ..Route::default() }
     }
 
     /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise or `route` is deferred.

@@ -34,8 +34,8 @@ const MIN_CONNECTION_BYTES: u64 = 4 << 20;
 pub(crate) const SLOW_HOLDER_RATIO: u64 = 4;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// A parent that has not begun to fetch a shard is awaited for this long.
-pub(crate) const PARENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A fetch asks and awaits parents for this long, so that a slow or absent one delays it only once.
+const PARENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the store needs to know about other nodes. The answers may be stale.
 pub trait PeerDirectory: Send + Sync {
@@ -186,6 +186,7 @@ impl ShardExchange {
             done_bytes: done_bytes.clone(),
             connections: std::mem::take(&mut first_connections),
             slow_peers: Vec::new(),
+            parent_deadline: Instant::now() + PARENT_TIMEOUT,
             burst: Default::default(),
             selection: None,
         };
