@@ -135,6 +135,7 @@ the day; `docs/` has the current ones.
 - [1,000 nodes, and what would break at 10,000](scale.md)
 - [Runs from 14 to 10,000 nodes](scale-runs.md)
 - [Replicas with real-size layers on 100 machines](real-size-replicas.md)
+- [Spares, pages and shards of replicas](replica-repairs.md)
 - [Power losses and a mass death at 1,000 nodes](thousand-nodes.md)
 
 ## Users

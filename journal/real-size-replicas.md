@@ -27,7 +27,7 @@ The traffic was `testbed measure --scenarios real-chat --users 64`, with 96 time
 
 - **The first load takes 1.3 times the source's time for one chain, and 1.6 for all,** where the aim is 1.5. The source sent 115 GB, and peers the other 205.
 - **The rate is a third of the roofline,** where the aim is half. A token computes for 525 ms, queues for 263 and is on links for 69.
-- **Spares hold no shard.** The replicas count as each other's copies, so status never showed a standby as ready, and a repair first fetched 4.4 GB. Four of the killed machines were stages. Their chains stood still for 24 to 110 s, and 74% of the slots served meanwhile.
+- **Most spares hold no shard.** [All standbys lay on four of them](replica-repairs.md), so status never showed a standby as ready, and a repair first fetched 4.4 GB. Four of the killed machines were stages. Their chains stood still for 24 to 110 s, and 74% of the slots served meanwhile.
 - **Conversations did not continue from their pages on other replicas.** Only 683 prompt tokens came from peers, and recomputation doubled the prompt work.
 - **Long prompts starved.** Two of 6,200 tokens waited for 470 and 520 s, where one alone takes 30.
 
