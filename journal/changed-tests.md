@@ -332,3 +332,4 @@ This reading was model-run, by a reader who wrote none of the changes. It covere
 
 `evening-failure`, `restart-beside-smaller-standby`, `wireless-stages-leave-at-peak` and `faults-during-restoration` need a loss that costs slots, which experts on disk would save.
 Their nodes now declare no usable disk rate. Their limits and workloads are unchanged, and `evening-takeover` covers the default. No second reader has checked this.
+The other three passed. `restart-beside-smaller-standby` failed both of its runs, on cores with a load of 60 and 200: once with gaps of 9 s, and once since its streams outlasted the 90 s for the recovery. It has had no run on idle cores.

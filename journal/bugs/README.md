@@ -606,6 +606,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [Running streams delay the return to memory](streams-delay-return-to-memory.md)
+- [The return to memory kept proposing a chain that a disk could not hold](return-to-memory-exceeds-disk.md)
 - [Standbys take minutes to become ready again](standby-copies-are-slow.md)
 - [A failed link between two members of a group is neither named nor repaired](failed-member-link-not-repaired.md)
 - [A follow-up after a change of groups can compute its unfinished page again](regrouping-misses-last-page.md)
