@@ -38,7 +38,7 @@ All were model-run, on a shared machine.
 | Faults during changes, and concurrent commands, forced groups | 4,000 runs | Three |
 | Every other scenario, forced groups | 24 seeds each | Five scenarios |
 | The pipeline's simulator, five architectures | 1,050 runs | No wrong output, and two needless resets |
-| `testbed faults --groups` | 163 faults on eight clusters, 30 of them beside a draft model, and 10 changes of model with a fault each | None, apart from the limited links below |
+| `testbed faults --groups` | 172 faults on eleven clusters, 30 of them beside a draft model and three during changes, and 10 changes of model with a fault each | None, apart from the limited links below |
 
 ## What they found
 
@@ -67,3 +67,4 @@ Seed 1,216 of a pause beside a change of context still fails. In it, the change 
 - **A slow link takes three minutes.** With a member's link at 0.5 Mbit/s, the simulated chain had a seventh of its speed for 181 s, which is the evaluation of any voluntary change. Only a path below 0.4 Mbit/s counts as failed.
 - **`--during-changes` limits groups to 100 Mbit/s.** At its usual 8 Mbit/s, which applies to all traffic, a forced group took 3.5 s for each token, and requests timed out before any fault.
 - **A campaign needs a core for each node.** With five members on four cores, 14 faults did not finish in eight minutes.
+- **CI runs no campaign with groups.** Three faults on three nodes took about 145 s in each of three runs, which was not traced. CI has the simulators and the cluster tests of forced groups.

@@ -28,3 +28,7 @@ Those runs left out `busy-stage-owner`, `throttled-stage`, `faults-during-model-
 | `repeated-lids` | 3 | All streams moved, but one waited 8.10 s, against 8 s. Not traced |
 | `short-power-loss` | 3 | A stream resumed 5.38 s after the stage's return, against 3 s. Half a second after that return, the leader committed a standby with three of six slots, and all six were back 6 s later |
 | `throttled-stage` | 4 | Status did not name the stage within 20 s. Not traced |
+
+**With experts on disk,** on four cores of their own, `throttled-stage` passed (named after 12.2 s, replaced after 46.5 s) and so did `repeated-lids` (5.80 s).
+`short-power-loss` failed no request, but ended on another plan. It assumes that no standby has all slots, and three of its machines now hold one with experts on disk; that cause is inferred from other runs of its fleet.
+The case now forces its placement, as `short-restart` does, with the same limits, and passed its one run (1.96 s).

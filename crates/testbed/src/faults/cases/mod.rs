@@ -251,8 +251,8 @@ impl Case {
             }
             Self::ShortPause => outlast_outages(harness, FaultKind::Pause, OUTAGE_SECONDS).await,
             Self::ShortCutOff => outlast_outages(harness, FaultKind::OutboundLoss, OUTAGE_SECONDS).await,
-            Self::ShortRestart => short_outages::outlast_restarts(harness).await,
-            Self::ShortPowerLoss => outlast_outages(harness, FaultKind::PowerLoss, 3).await,
+            Self::ShortRestart => short_outages::outlast_restarts(harness, FaultKind::Kill, OUTAGE_SECONDS).await,
+            Self::ShortPowerLoss => short_outages::outlast_restarts(harness, FaultKind::PowerLoss, 3).await,
             Self::ShortPauseBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Pause).await,
             Self::ShortCutOffBesideSpare => outlast_outages_beside_spare(harness, FaultKind::OutboundLoss).await,
             Self::ShortRestartBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Kill).await,

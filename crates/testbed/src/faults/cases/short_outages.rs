@@ -35,7 +35,7 @@ pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seco
     Ok(format!("all streams resumed within {longest_seconds:.2} s of an outage of {outage_seconds} s"))
 }
 
-/// Without `--placement`, three of the four stages would hold a standby with fewer slots.
+/// Without `--placement`, three of the four stages would hold a standby, with fewer slots or experts on disk.
 fn force_placement(harness: &mut Harness) -> Result<()> {
     let stages = [0, 1, 2, 3].map(|index| (harness.get_host_name(index), 24));
     let placement_argument = harness.testbed.write_placement(stages)?;
@@ -43,10 +43,10 @@ fn force_placement(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Kills each of four stages in turn.
-pub async fn outlast_restarts(harness: &mut Harness) -> Result<String> {
+/// Ends the process of each of four stages in turn.
+pub async fn outlast_restarts(harness: &mut Harness, kind: FaultKind, outage_seconds: u64) -> Result<String> {
     force_placement(harness)?;
-    outlast_outages(harness, FaultKind::Kill, OUTAGE_SECONDS).await
+    outlast_outages(harness, kind, outage_seconds).await
 }
 
 /// Restarts each stage in turn under the default limit on sessions, while more conversations run than the pages hold.
