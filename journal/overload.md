@@ -62,6 +62,10 @@ Beside the 192 chats on four stages, the last of six pastes ends after 58 s inst
 
 With four stages a batch has 48 rows, and its reads take twice as long as its arithmetic. We calculate about 220 tokens/s for perfect batches there, or 46% of the arithmetic limit. 60% needs about 100 sessions for each stage or group.
 
+Measured with 192 chats on two real-size layers and four threads each, in one model-run of 50 s for each build: 216 tokens/s and 452 prompt rows/s before this section, and 263 and 348 after it. caa3220e gave 111, with 188 prompt rows/s.
+The median first token took 17.9 s and 0.9 s. The runs were too short to leave their start behind, and all rows together did not rise, so **they do not confirm the simulated gain**. The layers' products took about 30% of the nodes' measured rate.
+Their answers were not checked. With 120 chats on `synthetic:moe` and a prototype of the same rules, 31 of 31 compared answers equalled the reference.
+
 ## What is left
 
 - The first clients of an overload still time out: 115 of 1,111 in the measured run. Requests that are queued when the limit first appears get their error late.
