@@ -50,6 +50,7 @@ They were OpenAI's SDK, synchronous and asynchronous, Anthropic's, LangChain and
 A file was one request, so a hub that limits each connection limited the model. A large range is now read in segments of 4 MiB over six connections, and handed on in order.
 Writing segments at their offsets would need no buffers. But the checksum, the resumable partial file and the scan of a relayed model all need the bytes in order, and stay unchanged this way.
 Each segment retries like the whole file did. Files that download together share the six connections, and a mirror that has never answered with a range gets one.
+Against a mock that limits each connection to 8 MB/s, a model of 282 MB served after 10.8 s on a busy machine. It had taken 40 s.
 
 ## A document's chunks, all at once
 

@@ -113,7 +113,8 @@ impl RequestTracker {
         self.activity.cached_tokens.inc_by(cached_token_count.into());
     }
 
-    pub fn record_token(&mut self) {
+    /// Returns whether it is the first.
+    pub fn record_token(&mut self) -> bool {
         let now = Instant::now();
         let seconds = (now - std::mem::replace(&mut self.previous_time, now)).as_secs_f64();
         let is_first = !std::mem::replace(&mut self.has_token, true);
@@ -127,6 +128,7 @@ impl RequestTracker {
             }
         });
         self.set_running(true);
+        is_first
     }
 
     /// An answer waits again after a preemption or during an outage.

@@ -34,6 +34,10 @@ pub trait Cluster: Send + Sync + 'static {
 
     async fn fetch_cache_usage(&self) -> Option<CacheUsage>;
 
+    async fn fetch_speed_report(&self) -> Option<crate::SpeedReport> {
+        None
+    }
+
     /// The totals of all nodes that answer, and whether all have.
     async fn fetch_key_usage(&self) -> (UsageByKey, bool);
 

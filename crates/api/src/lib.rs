@@ -41,6 +41,7 @@ mod routes;
 mod server;
 mod shared_prompts;
 mod sharing;
+mod speed;
 mod state;
 mod status;
 mod tls;
@@ -57,12 +58,13 @@ pub use key_usage::*;
 pub use keys::{CreateKeyReply, CreateKeyRequest, KeyListEntry};
 pub use layerpool_types::ModelUse;
 pub use model_description::ModelDescription;
-pub use open_requests::{AdmissionBlock, OpenRequests, RequestState, RequestSummary};
+pub use open_requests::{AdmissionBlock, OpenRequests, PromptProgress, RequestState, RequestSummary};
 pub use request_list::{CacheUsage, RequestList, RequestStatus};
 pub use server::{ApiServer, start_api, start_cluster_api};
 pub use shared_prompts::{
     MAX_SHARED_PROMPT_BYTES, PromptModelStatus, PromptRequests, SharedPrompt, SharedPromptStatus, SharedPrompts,
 };
+pub use speed::*;
 pub use status::*;
 
 pub fn get_unix_seconds() -> u64 {

@@ -5,7 +5,7 @@ use crate::capacity::{CONNECTION_BYTES, Capacity};
 use crate::error::ApiError;
 use crate::key_usage::{KeyUsage, KeyUsageTable};
 use axum::http::StatusCode;
-use layerpool_types::{GenerationError, GenerationEvent, WaitReason};
+use layerpool_types::{GenerationError, GenerationEvent, PrefillProgress, WaitReason};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,6 +25,7 @@ const MIN_OUTPUT_BYTES: u64 = 64 << 10;
 const SPEED_INTERVAL: Duration = Duration::from_secs(5);
 /// Several summaries must fit one datagram.
 const MAX_MODEL_NAME_BYTES: usize = 64;
+const MAX_FIRST_TOKEN_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct OpenRequests {
@@ -35,6 +36,8 @@ pub struct OpenRequests {
     pub key_usage: Arc<KeyUsageTable>,
     /// The number of `AdmissionBlock`s.
     block_count: AtomicUsize,
+    /// Since the last `take_first_token_times`.
+    first_token_seconds: Arc<Mutex<Vec<f32>>>,
 }
 
 /// The node refuses new requests until this is dropped.
@@ -53,6 +56,7 @@ pub(crate) struct OpenRequest {
     pub is_overflow: bool,
     caller: Caller,
     key_usage: Arc<KeyUsageTable>,
+    first_token_seconds: Arc<Mutex<Vec<f32>>>,
     start_time: Instant,
     progress: Mutex<RequestProgress>,
     cancellation: SetOnce<ApiError>,
@@ -73,6 +77,7 @@ struct RequestProgress {
     is_progressing: bool,
     model_name: String,
     prompt_tokens: u32,
+    prompt_progress: Option<PromptProgress>,
     output_tokens: u32,
     /// The most that `output_tokens` has been. A resumed stream repeats tokens, which count only once.
     counted_tokens: u32,
@@ -108,9 +113,22 @@ pub struct RequestSummary {
     pub prompt_tokens: u32,
     pub output_tokens: u32,
     pub tokens_per_second: Option<f32>,
+    pub prompt_progress: Option<PromptProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PromptProgress {
+    pub done_percent: u8,
+    /// `None` until a rate has been measured.
+    pub remaining_seconds: Option<f32>,
 }
 
 impl OpenRequests {
+    /// In seconds, for the first requests that have got a token since the previous call.
+    pub fn take_first_token_times(&self) -> Vec<f32> {
+        std::mem::take(&mut self.first_token_seconds.lock())
+    }
+
     /// The requests that wait or run.
     pub fn list_summaries(&self) -> Vec<RequestSummary> {
         self.list_requests().iter().filter_map(|request| request.build_summary()).collect()
@@ -201,6 +219,7 @@ impl OpenRequests {
             }
         }
         let request = Arc::new(OpenRequest {
+            first_token_seconds: self.first_token_seconds.clone(),
             id: rand::random(),
             is_overflow,
             caller: caller.clone(),
@@ -433,12 +452,16 @@ impl OpenRequest {
             self.record_prompt_usage();
         }
         let progress = &mut *self.progress.lock();
-        progress.queue_position = None;
+        (progress.queue_position, progress.prompt_progress) = (None, None);
         progress.lacks_chain =
             matches!(event, GenerationEvent::Waiting(WaitReason::ModelLoading | WaitReason::StageUnavailable));
         progress.is_progressing = *event != GenerationEvent::Waiting(WaitReason::StageUnavailable);
         progress.state = match *event {
-            GenerationEvent::Prefill(_) => Some(RequestState::Prefilling),
+            GenerationEvent::Prefill(PrefillProgress { processed_tokens, prompt_tokens, remaining_seconds }) => {
+                let done_percent = (100 * u64::from(processed_tokens) / u64::from(prompt_tokens.max(1))) as u8;
+                progress.prompt_progress = Some(PromptProgress { done_percent, remaining_seconds });
+                Some(RequestState::Prefilling)
+            }
             GenerationEvent::Queued { position, .. } => {
                 progress.queue_position = Some(position);
                 Some(RequestState::Waiting)
@@ -460,6 +483,13 @@ impl OpenRequest {
             }
             GenerationEvent::Finished(_) | GenerationEvent::Failed(_) => None,
         };
+    }
+
+    pub fn record_first_token(&self) {
+        let mut times = self.first_token_seconds.lock();
+        if times.len() < MAX_FIRST_TOKEN_COUNT {
+            times.push(self.get_age().as_secs_f32());
+        }
     }
 
     pub fn record_model_name(&self, name: &str) {
@@ -500,6 +530,7 @@ impl OpenRequest {
             elapsed_seconds: self.start_time.elapsed().as_secs_f32(),
             prompt_tokens: progress.prompt_tokens,
             output_tokens: progress.output_tokens,
+            prompt_progress: progress.prompt_progress,
             tokens_per_second: speed_sample.map(|(time, token_count)| {
                 (progress.output_tokens - token_count) as f32 / time.elapsed().as_secs_f32()
             }),

@@ -3,7 +3,7 @@
 use crate::access::Permission;
 use crate::caller::Caller;
 use crate::state::ApiState;
-use crate::{RequestState, RequestSummary};
+use crate::{PromptProgress, RequestState, RequestSummary, SpeedReport};
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub struct RequestList {
     pub is_complete: bool,
     /// It reveals the lengths of prompts, so other users do not get it.
     pub cache: Option<CacheUsage>,
+    /// Likewise.
+    #[serde(default)]
+    pub speed: Option<SpeedReport>,
     /// Running requests first, then by age.
     pub requests: Vec<RequestStatus>,
 }
@@ -40,6 +43,9 @@ pub struct RequestStatus {
     pub tokens_per_second: Option<f32>,
     /// Whether the caller sent it.
     pub is_own: bool,
+    /// While the prompt is computed. Only its sender and administrators get it.
+    #[serde(default)]
+    pub prompt_progress: Option<PromptProgress>,
     /// This and the following fields are for administrators only.
     pub user: Option<String>,
     /// The node that the client is connected to.
@@ -56,9 +62,9 @@ pub async fn list_requests(
         Some(cluster) => cluster.list_peer_requests().await,
         None => Some(Vec::new()),
     };
-    let cache = match state.cluster.as_ref().filter(|_| permission.allows_prompt_totals()) {
-        Some(cluster) => cluster.fetch_cache_usage().await,
-        None => None,
+    let (cache, speed) = match state.cluster.as_ref().filter(|_| permission.allows_prompt_totals()) {
+        Some(cluster) => (cluster.fetch_cache_usage().await, cluster.fetch_speed_report().await),
+        None => (None, None),
     };
     let (is_complete, is_administrator) = (peer_requests.is_some(), matches!(permission, Permission::Administer));
     let describe_request = |node: &String, summary: RequestSummary| RequestStatus {
@@ -71,6 +77,9 @@ pub async fn list_requests(
         // The rate of a request that waits is that of its earlier tokens.
         tokens_per_second: summary.tokens_per_second.filter(|_| summary.state == RequestState::Generating),
         is_own: summary.queue_key == caller.get_queue_key(),
+        prompt_progress: summary
+            .prompt_progress
+            .filter(|_| is_administrator || summary.queue_key == caller.get_queue_key()),
         user: is_administrator.then_some(summary.user),
         node: is_administrator.then(|| node.clone()),
         prompt_tokens: is_administrator.then_some(summary.prompt_tokens),
@@ -95,6 +104,7 @@ pub async fn list_requests(
             .fold(0.0, |sum, each| sum + each),
         is_complete,
         cache,
+        speed,
         requests,
     })
 }

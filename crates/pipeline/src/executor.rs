@@ -29,7 +29,7 @@ pub use sampling::SAMPLES_REJECTED_WORKS;
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 pub use speculative_time::SpeculativeTimes;
 
-use crate::ring::frame::{Audit, Fence, Frame, MemberMessage, SessionSetup, Verdict, Work};
+use crate::ring::frame::{Audit, Fence, Frame, MemberMessage, SessionSetup, Timing, Verdict, Work};
 use group::Group;
 use layerpool_engine::{ComputePool, EngineError, StageModel};
 use layerpool_types::{Chain, Stage};
@@ -99,6 +99,8 @@ pub trait ExecutorContext: Send + Sync {
     fn report_violation(&self, fence: Fence, reason: String);
     fn record_busy_time(&self, duration: Duration);
     fn record_lone_exchange(&self, _duration: Duration) {}
+    /// The timing of a decode work before and after this stage.
+    fn record_stage_timing(&self, _earlier: Timing, _later: Timing) {}
     fn record_speculative_times(&self, _times: SpeculativeTimes) {}
 }
 

@@ -32,6 +32,46 @@ pub struct PipelineCounters {
     pub traffic: TrafficTotals,
 }
 
+/// What one stage has measured of its decode works during some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageTimes {
+    /// The works that a session has waited for, and their times in this stage.
+    pub work_count: f32,
+    pub compute_seconds: f32,
+    pub exchange_seconds: f32,
+    pub queue_seconds: f32,
+    /// Only a first stage has the following. These are the round trips of works that were not speculative.
+    pub round_trip_count: f32,
+    pub round_trip_seconds: f32,
+    /// The part of them that was outside the stages.
+    pub wire_seconds: f32,
+    /// The time in which a work that yielded tokens was in the chain, and the sum of those works' times.
+    pub active_seconds: f32,
+    pub work_seconds: f32,
+    pub token_count: f32,
+    pub position_sum: f32,
+}
+
+impl std::ops::Add for StageTimes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            work_count: self.work_count + other.work_count,
+            compute_seconds: self.compute_seconds + other.compute_seconds,
+            exchange_seconds: self.exchange_seconds + other.exchange_seconds,
+            queue_seconds: self.queue_seconds + other.queue_seconds,
+            round_trip_count: self.round_trip_count + other.round_trip_count,
+            round_trip_seconds: self.round_trip_seconds + other.round_trip_seconds,
+            wire_seconds: self.wire_seconds + other.wire_seconds,
+            active_seconds: self.active_seconds + other.active_seconds,
+            work_seconds: self.work_seconds + other.work_seconds,
+            token_count: self.token_count + other.token_count,
+            position_sum: self.position_sum + other.position_sum,
+        }
+    }
+}
+
 /// Where the KV of prompt tokens came from. A resumed stream counts its prompt and output again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheHits {

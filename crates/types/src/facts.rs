@@ -25,6 +25,10 @@ pub struct NodeFacts {
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,
+    /// Its stage of a pending chain has its shards, and an older chain still holds the memory.
+    pub is_waiting_for_memory: bool,
+    /// Its disk has no room for the pages of one full context in its own layers.
+    pub lacks_page_room: bool,
     /// This node keeps its chains from admitting requests, and exits once they are idle.
     pub is_exiting: bool,
     /// This process has received SIGTERM, which often precedes a restart.

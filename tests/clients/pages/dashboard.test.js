@@ -125,6 +125,17 @@ testPage("requests through other nodes are listed, and end when cancelled or rev
   await page.getByText("0 running · 0 waiting").waitFor();
 });
 
+for (const [deviceName, options] of DEVICES) {
+  testPage(`the time of the earlier answers' tokens is drawn for each machine, on ${deviceName}`, async (page) => {
+    await page.goto(nodes[2].dashboardLink);
+    await page.locator("#speed").getByText(/A token takes .*% of the hardware’s limit/).waitFor();
+    const [chain] = (await nodes[2].fetchState("requests")).speed.chains;
+    assert.deepEqual(await page.locator(".token-times li > :first-child").allTextContents(), chain.stages.map((stage) => stage.node));
+    assert.ok((await page.locator(".time-bar .computing").first().boundingBox()).width > 0);
+    await page.locator("#speed").getByText(/^First token: median/).waitFor();
+  }, options);
+}
+
 testPage("a new key outlasts a repeated Enter, and works beside the administration key", async (page) => {
   await page.goto(nodes[0].dashboardLink);
   await page.getByLabel("A key for a person").fill("Dee");

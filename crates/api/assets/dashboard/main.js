@@ -12,6 +12,7 @@ import { refreshPauseDialog } from "./pause.js";
 import { setUpPeople, showPeople } from "./people.js";
 import { showPlots } from "./plots.js";
 import { showRequests } from "./requests.js";
+import { showSpeed } from "./speed.js";
 import { createBadge, createProgress, describeModelSize } from "./status.js";
 
 /** @import {Plan, Status} from "./status.js" */
@@ -54,6 +55,7 @@ async function showCluster() {
   showNotices(status);
   showChains(status);
   showAddedModels(status.added_models);
+  showSpeed(requests.speed);
   showRequests(requests, keys !== null);
   showMachines(status);
   showLocalState(status);

@@ -56,11 +56,20 @@ function createRow(request, isAdministrator) {
   });
   const cells = [
     [user, createElement("span", "request-model muted", request.model)],
-    createBadge(STATE_LABELS[request.state]),
+    [createBadge(STATE_LABELS[request.state]), request.prompt_progress && createPromptProgress(request.prompt_progress)],
     request.tokens_per_second === null ? "–" : formatNumber(request.tokens_per_second),
     formatCount(request.output_tokens),
     formatRoundedDuration(request.elapsed_seconds),
     isAdministrator && Object.assign(cancelButton, { id: `cancel-${request.id}`, ariaLabel: `Cancel the request of ${user}` }),
   ];
   return createElement("tr", "", cells.map((cell) => createElement("td", "", cell)));
+}
+
+/**
+ * @param {NonNullable<Request["prompt_progress"]>} progress
+ * @returns {HTMLElement}
+ */
+function createPromptProgress({ done_percent, remaining_seconds }) {
+  const remainder = remaining_seconds === null ? "" : `, ${formatRoundedDuration(remaining_seconds)} left`;
+  return createElement("span", "prompt-progress muted", `${done_percent}%${remainder}`);
 }

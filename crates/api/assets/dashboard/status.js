@@ -58,6 +58,7 @@ import { formatQuantity } from "../format.js";
  * @property {number} elapsed_seconds
  * @property {number} output_tokens
  * @property {?number} tokens_per_second
+ * @property {?{done_percent: number, remaining_seconds: ?number}} prompt_progress
  *
  * @typedef {object} RequestList
  * @property {number} running_count

@@ -299,7 +299,9 @@ impl Completion {
     fn handle_token(&mut self, token: SampledToken) -> Result<Output, ApiError> {
         self.output_token_count += 1;
         self.output_tokens.push(token.id);
-        self.tracker.record_token();
+        if self.tracker.record_token() && !self.request.generation.is_flex {
+            self.tracker.request.record_first_token();
+        }
         let mut output = Output::default();
         self.has_stop_token = self.request.generation.stop_tokens.contains(&token.id);
         if !self.has_stop_token {

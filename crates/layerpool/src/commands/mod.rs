@@ -19,6 +19,7 @@ mod prompt;
 mod reference;
 mod service;
 mod share;
+mod speed;
 mod status;
 pub mod terminal;
 mod up;

@@ -4,8 +4,8 @@ use super::client::ClientOptions;
 use super::terminal::{format_layers, format_table, sanitize_line, write_output};
 use console::style;
 use layerpool_api::{
-    ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus, RequestList,
-    RequestStatus,
+    ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus, PromptProgress,
+    RequestList, RequestStatus,
 };
 use layerpool_types::{format_bit_rate, format_size};
 use serde::Serialize;
@@ -35,12 +35,14 @@ pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
         return Ok(());
     }
     write_output(&format_status(&client.fetch_status().await?, options.all));
-    write_output(&format_requests(&client.fetch_json("/cluster/requests").await?, options.all));
+    let requests: RequestList = client.fetch_json("/cluster/requests").await?;
+    write_output(&requests.speed.as_ref().map(super::speed::format_speed).unwrap_or_default());
+    write_output(&format_requests(&requests, options.all));
     Ok(())
 }
 
 fn format_requests(list: &RequestList, lists_all: bool) -> String {
-    let RequestList { running_count, waiting_count, tokens_per_second, is_complete, cache, requests } = list;
+    let RequestList { running_count, waiting_count, tokens_per_second, is_complete, cache, requests, .. } = list;
     let scope = if *is_complete { "Requests" } else { "Requests on this machine (the others cannot be listed)" };
     let title = format!("{scope}: {running_count} running, {waiting_count} waiting, {tokens_per_second:.1} tokens/s");
     let mut text = format!("\n{}\n", style(title).bold());
@@ -61,12 +63,17 @@ fn format_requests(list: &RequestList, lists_all: bool) -> String {
     text
 }
 
+fn format_progress(PromptProgress { done_percent, remaining_seconds }: PromptProgress) -> String {
+    let remainder = remaining_seconds.map(|seconds| format!(", {:.0} s left", seconds.ceil()));
+    format!(" {done_percent}%{}", remainder.unwrap_or_default())
+}
+
 fn build_request_row(request: &RequestStatus) -> [String; 9] {
     let cells = [
         Some(request.id.clone()),
         request.user.clone().or(request.is_own.then(|| "you".to_owned())),
         request.node.clone(),
-        Some(get_variant_name(request.state)),
+        Some(get_variant_name(request.state) + &request.prompt_progress.map(format_progress).unwrap_or_default()),
         Some(format!("{:.0} s", request.elapsed_seconds)),
         request.prompt_tokens.map(|token_count| token_count.to_string()),
         Some(request.output_tokens.to_string()),

@@ -244,6 +244,10 @@ impl Cluster for Node {
         self.requests.fetch_cache_usage().await
     }
 
+    async fn fetch_speed_report(&self) -> Option<layerpool_api::SpeedReport> {
+        self.speed.fetch_report().await
+    }
+
     async fn fetch_key_usage(&self) -> (layerpool_api::UsageByKey, bool) {
         self.requests.fetch_key_usage().await
     }

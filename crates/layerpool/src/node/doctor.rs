@@ -4,7 +4,9 @@ use super::{context::NodeContext, names::DisplayNames};
 use layerpool_control::{ControlView, SlowdownState};
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::{Incompatibility, WIRE_VERSION};
-use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, StorageFacts, format_bit_rate, format_size};
+use layerpool_types::{
+    ComputeSpeed, LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, StorageFacts, format_bit_rate, format_size,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -17,6 +19,8 @@ const MAX_LISTED_NAME_COUNT: usize = 8;
 const SLOW_BITS_PER_SECOND: u64 = 200_000_000;
 const SLOW_ROUND_TRIP_MICROSECONDS: u32 = 10_000;
 const HIGH_LOSS_PER_MILLION: u32 = 10_000;
+/// A laptop has a quarter of the speed of a workstation, which is no fault.
+const SLOW_MACHINE_RATIO: u64 = 6;
 const SWAP_SAMPLE_TIME: Duration = Duration::from_secs(2);
 
 pub fn format_names(names: &[String]) -> String {
@@ -72,10 +76,38 @@ pub fn describe_slow_stages(view: &ControlView, members: &MemberMap, names: &Dis
     causes.map(|(cause, nodes)| format!("{cause} on {}, and tokens wait there", format_names(&nodes))).collect()
 }
 
+/// Each machine that multiplies or reads far slower than the median of the others, with that ratio.
+fn find_slow_machines(speeds: &[(NodeId, ComputeSpeed)]) -> BTreeMap<NodeId, u64> {
+    let get_rates: [fn(&ComputeSpeed) -> u64; 2] =
+        [|speed| speed.matrix_operations_per_second, |speed| speed.read_bytes_per_second];
+    let mut ratios = BTreeMap::new();
+    for get_rate in get_rates {
+        let mut rates = Vec::from_iter(speeds.iter().map(|(node, speed)| (get_rate(speed), *node)));
+        rates.sort();
+        for &(rate, node) in &rates[..rates.len() / 2] {
+            let ratio = rates[rates.len() / 2].0 / rate.max(1);
+            if ratio >= SLOW_MACHINE_RATIO {
+                ratios.entry(node).or_insert(ratio);
+            }
+        }
+    }
+    ratios
+}
+
 pub fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
     let mut warnings = describe_storage_problems(members, names, |storage| &storage.disk_problem);
     warnings.extend(describe_storage_problems(members, names, |storage| &storage.budget_problem));
     warnings.extend(describe_storage_problems(members, names, |storage| &storage.backup_problem));
+    let full_members =
+        members.iter().filter(|(_, member)| member.state != MemberState::Dead && member.facts.lacks_page_room);
+    let full_names = Vec::from_iter(full_members.map(|(id, _)| names.get_name(id)));
+    warnings.extend((!full_names.is_empty()).then(|| {
+        format!(
+            "the cache on {} has no room for one full context, so long conversations that leave the memory are computed \
+             again; raise --disk or free space there",
+            format_names(&full_names)
+        )
+    }));
     warnings
 }
 
@@ -252,6 +284,16 @@ pub async fn run_doctor(context: &NodeContext) -> String {
     problems.extend(
         describe_slow_stages(&context.get_view(), &members, &names).into_iter().map(|text| format!("CPU: {text}")),
     );
+    let running_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+    let speeds = Vec::from_iter(running_members.filter_map(|(id, member)| Some((*id, member.facts.speed?))));
+    let describe_machine = |(id, ratio)| format!("{} ({ratio} times slower than the others)", names.get_name(&id));
+    let slow_machines = Vec::from_iter(find_slow_machines(&speeds).into_iter().map(describe_machine));
+    if !slow_machines.is_empty() {
+        problems.push(format!(
+            "Slow machine: {}; check its --threads, --kernels and power mode",
+            format_names(&slow_machines)
+        ));
+    }
     problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
     problems.extend(context.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));
     let slow_members = members.iter().filter(|(_, member)| {

@@ -32,6 +32,7 @@ mod routes;
 mod shared_prompts;
 mod speed;
 mod speed_history;
+mod speed_report;
 mod stall;
 mod start_options;
 mod status;
@@ -82,6 +83,7 @@ pub struct Node {
     page_cache: Arc<PageCache>,
     access: Arc<AccessManager>,
     requests: Arc<RequestDirectory>,
+    speed: speed_report::SpeedReporter,
     status: StatusBuilder,
 }
 
@@ -197,6 +199,7 @@ impl Node {
         }
         let requests = RequestDirectory::start_service(context.clone(), worker.reports.subscribe());
         let node = Arc::new(Self {
+            speed: speed_report::SpeedReporter::start_service(worker.clone(), requests.clone()),
             added_models: added_models::AddedModels::start_service(worker.clone()),
             access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone(), owner.watch_limits()),

@@ -174,7 +174,7 @@ impl PageCache {
             let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
             (&chain.chain, BTreeSet::from_iter(own_stages.flat_map(|stage| stage.get_layers())))
         }));
-        let (mut sources, mut context_bytes) = (PageSources::new(), 0);
+        let (mut sources, mut context_bytes, mut own_context_bytes) = (PageSources::new(), 0, 0);
         // A stored page or snapshot pads each of its sections to the largest.
         let profile = &workload.profile;
         let count_head_bytes =
@@ -201,6 +201,7 @@ impl PageCache {
             if stages.clone().next().is_some() {
                 let nodes = list_earlier_holders(self.context.get_id(), view, &members, model, layer);
                 add_sources(CopyPurpose::Serving, nodes, &own_sections);
+                own_context_bytes += own_sections.values().sum::<u64>();
             }
             if view.backup_shards.contains(&ShardKey::Layer(layer))
                 && stages.clone().all(|stage| !stage.share.is_whole())
@@ -214,6 +215,13 @@ impl PageCache {
                     &sections.collect(),
                 );
             }
+        }
+        // The budget is zero until the shards are counted.
+        let own_facts =
+            members.get(&self.context.get_id()).map(|member| &member.facts).filter(|facts| !facts.has_unloaded_stage);
+        let lacks_page_room = !self.pages.get_store().has_budget(own_context_bytes);
+        if own_facts.is_some_and(|facts| facts.lacks_page_room != lacks_page_room) {
+            self.context.membership.update_facts(|facts| facts.lacks_page_room = lacks_page_room);
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
         // A chain without requests stops in the same commit in which its successor activates.

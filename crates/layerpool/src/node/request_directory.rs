@@ -3,6 +3,7 @@
 //! A node that has requests, or the first stage of a busy chain, reports to one collector each second. A node that is asked
 //! for the list fetches it from the collector. The cost follows the number of requests and viewers, and an idle cluster has none.
 
+use super::speed_report::{SAMPLE_LIFETIME, SpeedSample};
 use super::{context::NodeContext, key_usage::persist_usage};
 use anyhow::{Context, ensure};
 use futures::StreamExt;
@@ -40,6 +41,7 @@ pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
 struct ClusterRequests {
     requests: RequestsByNode,
     used_page_count: u64,
+    speed_samples: BTreeMap<NodeId, SpeedSample>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ enum Datagram {
     Cancel(u64),
     /// With whether the request was open.
     CancelReply(u64, bool),
+    Speed(SpeedSample),
 }
 
 /// One datagram with a part of the sender's requests.
@@ -80,6 +83,7 @@ pub struct RequestDirectory {
     context: NodeContext,
     chain_reports: watch::Receiver<WorkerReport>,
     collected: Mutex<CollectedReports>,
+    speed_samples: Mutex<BTreeMap<NodeId, (Instant, SpeedSample)>>,
     /// The fields of each `Datagram::CancelReply`.
     cancel_replies: broadcast::Sender<(u64, bool)>,
     /// Since when this node has been the collector.
@@ -90,13 +94,14 @@ pub struct RequestDirectory {
 
 impl RequestDirectory {
     pub fn start_service(context: NodeContext, chain_reports: watch::Receiver<WorkerReport>) -> Arc<Self> {
-        let (open_requests, collected, collection_start, cached_list) = Default::default();
+        let (open_requests, collected, speed_samples, collection_start, cached_list) = Default::default();
         let cancel_replies = broadcast::Sender::new(MAX_CONCURRENT_QUERY_COUNT);
         let directory = Arc::new(Self {
             open_requests,
             context,
             chain_reports,
             collected,
+            speed_samples,
             cancel_replies,
             collection_start,
             cached_list,
@@ -122,6 +127,21 @@ impl RequestDirectory {
         let [used_tokens, capacity_tokens] =
             [list.used_page_count.min(page_count), page_count].map(|count| count * u64::from(PAGE_TOKENS));
         Some(CacheUsage { used_tokens, capacity_tokens })
+    }
+
+    pub async fn fetch_speed_samples(&self) -> Option<BTreeMap<NodeId, SpeedSample>> {
+        Some(self.fetch_list().await?.speed_samples.clone())
+    }
+
+    pub fn publish_speed_sample(&self, sample: SpeedSample) {
+        match self.select_collector() {
+            collector if collector == self.context.get_id() => self.store_speed_sample(collector, sample),
+            collector => self.send_datagram(collector, &Datagram::Speed(sample)),
+        }
+    }
+
+    fn store_speed_sample(&self, node: NodeId, sample: SpeedSample) {
+        self.speed_samples.lock().insert(node, (Instant::now(), sample));
     }
 
     /// The totals of the members that answer, and whether all do.
@@ -196,6 +216,7 @@ impl RequestDirectory {
                 self.send_datagram(sender, &Datagram::CancelReply(id, self.open_requests.cancel_request(id)));
             }
             Ok(Datagram::CancelReply(id, was_open)) => _ = self.cancel_replies.send((id, was_open)),
+            Ok(Datagram::Speed(sample)) => self.store_speed_sample(sender, sample),
             Err(_) => {}
         }
     }
@@ -238,7 +259,10 @@ impl RequestDirectory {
         let page_counts = collected.0.values().filter_map(|parts| Some(parts.values().next()?.1.used_page_count));
         let used_page_count =
             page_counts.chain([self.count_used_pages(&self.chain_reports.borrow())]).map(u64::from).sum();
-        ClusterRequests { requests, used_page_count }
+        let mut samples = self.speed_samples.lock();
+        samples.retain(|_, (time, _)| time.elapsed() < SAMPLE_LIFETIME);
+        let speed_samples = samples.iter().map(|(node, (_, sample))| (*node, sample.clone())).collect();
+        ClusterRequests { requests, used_page_count, speed_samples }
     }
 
     async fn send_reports(self: Arc<Self>) {
@@ -355,6 +379,7 @@ mod tests {
             prompt_tokens: u32::MAX,
             output_tokens: u32::MAX,
             tokens_per_second: Some(1.0),
+            prompt_progress: Some(layerpool_api::PromptProgress { done_percent: 1, remaining_seconds: Some(1.0) }),
         }
     }
 

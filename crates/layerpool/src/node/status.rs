@@ -5,6 +5,7 @@ mod paging;
 mod plans;
 
 pub use coverage::describe_coverage;
+pub use paging::build_pool_node;
 
 use super::{
     context::NodeContext,
@@ -55,6 +56,7 @@ impl StatusBuilder {
         let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
         let (state, explanation) =
             describe_exit(&view, &members).map_or((state, explanation), |text| (api::ClusterState::Waiting, text));
+        let explanation = explanation + &describe_memory_wait(&view, &members, &names).unwrap_or_default();
         let mut member_statuses = describe_members(&view, &members, &names);
         for (node, version) in self.context.transport.list_other_versions() {
             let id = node.to_string();
@@ -185,6 +187,17 @@ pub fn describe_exit(view: &ControlView, members: &MemberMap) -> Option<String> 
         "No chain takes new requests, because {name} exits once the running ones have ended: run `layerpool resume` on it, \
          or add a machine"
     ))
+}
+
+/// A further sentence of the explanation.
+fn describe_memory_wait(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
+    let chain = view.chains.iter().find(|chain| chain.phase == ChainPhase::Pending)?;
+    let is_waiting = |node: &NodeId| members.get(node).is_some_and(|member| member.facts.is_waiting_for_memory);
+    let nodes = BTreeSet::from_iter(chain.chain.stages.iter().map(|stage| stage.node).filter(is_waiting));
+    let list = super::doctor::format_names(&Vec::from_iter(nodes.iter().map(|node| names.get_name(node))));
+    (!nodes.is_empty()).then(|| {
+        format!(". Plan {} waits for running answers, which hold the memory that it needs on {list}", chain.epoch)
+    })
 }
 
 /// The committed state knows nothing of a model until its source has been read, nor of a restarted node's reload.

@@ -110,8 +110,13 @@ impl Worker {
             let has_unloaded_stage = self.context.list_own_chains(&view).any(|chain| {
                 chain.phase == ChainPhase::Active && !matches!(report.get(&chain.id), Some(ChainReport::Loaded { .. }))
             });
-            if published_value.replace(has_unloaded_stage) != Some(has_unloaded_stage) {
-                self.context.membership.update_facts(|facts| facts.has_unloaded_stage = has_unloaded_stage);
+            let is_waiting =
+                view.chains.iter().any(|chain| report.get(&chain.id) == Some(&ChainReport::WaitingForMemory));
+            let value = (has_unloaded_stage, is_waiting);
+            if published_value.replace(value) != Some(value) {
+                self.context
+                    .membership
+                    .update_facts(|facts| (facts.has_unloaded_stage, facts.is_waiting_for_memory) = value);
             }
             tokio::select! {
                 result = views.changed() => result?,

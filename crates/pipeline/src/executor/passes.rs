@@ -121,13 +121,21 @@ impl Executor {
             return self.complete_jobs(pool, jobs);
         }
         for mut job in jobs {
-            self.queue.record_timing(&mut job, Duration::ZERO, self.context.get_time());
+            self.record_timing(&mut job, Duration::ZERO);
             if self.get_stage().share.is_last() {
                 self.context.retain_rows(&job.work, &job.activations);
                 self.context.send_frame(Frame::Work(fence, job.work, job.activations));
             }
         }
         Ok(())
+    }
+
+    fn record_timing(&mut self, job: &mut Job, head_time: Duration) {
+        let earlier = job.work.timing;
+        self.queue.record_timing(job, head_time, self.context.get_time());
+        if self.queue.is_probable_decode(job) {
+            self.context.record_stage_timing(earlier, job.work.timing);
+        }
     }
 
     fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
@@ -147,7 +155,7 @@ impl Executor {
         let head_time = self.measure_time_since(started_at);
         self.start_drafts(pool, &jobs);
         for mut job in jobs {
-            self.queue.record_timing(&mut job, head_time, self.context.get_time());
+            self.record_timing(&mut job, head_time);
             let Slot { sampler: Some(sampler), predictor, .. } = &mut self.slots[job.work.slot as usize] else {
                 continue;
             };

@@ -18,7 +18,7 @@ use crate::{
     ring::{
         datagram_relay::Acknowledgement,
         flow_control::ChunkBuffer,
-        frame::{Fence, Frame, MemberMessage, PageMessage, Work},
+        frame::{Fence, Frame, MemberMessage, PageMessage, Timing, Work},
         heartbeat::MAX_MESSAGE_BYTES,
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
         member_link::{MemberReaders, MemberSender},
@@ -76,6 +76,8 @@ pub struct StageDriver {
     pub protocol: StageProtocol,
     pub host: Arc<StageHost>,
     pub address: StageAddress,
+    /// Of the latest decode work, if this is the first stage.
+    pub round_trip_end: Instant,
     pub page_format: PageFormat,
     pub max_activation_bytes: usize,
     pub executor_id: ExecutorId,
@@ -278,8 +280,11 @@ impl StageDriver {
             }
             Output::Pages(PageMessage::StoreSnapshot(request)) => self.pages.store_snapshot(request),
             Output::Pages(PageMessage::RestoreSnapshot(request)) => self.pages.start_snapshot_restore(request),
-            Output::DecodeStep(step) => self.host.statistics.record_decode(step),
-            Output::TokenOutcome(outcome) => self.host.statistics.record_token(outcome),
+            Output::DecodeStep(step) => {
+                self.host.statistics.record_round_trip(self.address, &step, &mut self.round_trip_end);
+                self.host.statistics.record_decode(step);
+            }
+            Output::TokenOutcome(outcome) => self.host.statistics.record_token(self.address, outcome),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
             Output::Work(..) | Output::Verdict(_) | Output::Flush { .. } => {
                 unreachable!("the protocol turns these into commands")
@@ -334,6 +339,7 @@ pub struct ExecutorDriver {
     pub retained_rows: RetainedRows,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub statistics: Arc<Statistics>,
+    pub address: StageAddress,
 }
 
 impl ExecutorContext for ExecutorDriver {
@@ -367,6 +373,10 @@ impl ExecutorContext for ExecutorDriver {
 
     fn record_lone_exchange(&self, duration: std::time::Duration) {
         self.statistics.record_lone_exchange(duration);
+    }
+
+    fn record_stage_timing(&self, earlier: Timing, later: Timing) {
+        self.statistics.record_stage_timing(self.address, earlier, later);
     }
 
     fn record_speculative_times(&self, times: SpeculativeTimes) {

@@ -150,6 +150,11 @@ impl StageHost {
         self.statistics.get_counters()
     }
 
+    /// What the stages have measured since the previous call, by chain and stage index.
+    pub fn take_stage_times(&self) -> Vec<((ChainId, usize), layerpool_types::StageTimes)> {
+        self.statistics.take_stage_times()
+    }
+
     /// Whether the compute thread has completed no task of its step for a minute.
     pub fn is_stalled(&self) -> bool {
         self.compute.is_stalled()
@@ -277,6 +282,7 @@ impl StageHost {
             retained_rows: self.retained_rows.clone(),
             commands: command_sender.clone(),
             statistics: self.statistics.clone(),
+            address,
         };
         let executor = Executor::new(resources, chain.clone(), stage_index, limits, Arc::new(context));
         let speed_meter = executor.speed_meter.clone();
@@ -301,6 +307,7 @@ impl StageHost {
             protocol,
             host: self.clone(),
             address,
+            round_trip_end: Instant::now(),
             page_format: scheduler.page_format,
             max_activation_bytes: (u64::from(limits.prompt_rows) * profile.activation_bytes_per_token) as usize,
             executor_id,

@@ -2,9 +2,11 @@
 
 use crate::executor::SpeculativeTimes;
 use crate::ring::frame::{Timing, Work};
-use layerpool_types::{ByDrafter, DrafterKind, PipelineCounters, TrafficTotals};
+use crate::ring::link::StageAddress;
+use layerpool_types::{ByDrafter, ChainId, DrafterKind, PipelineCounters, StageTimes, TrafficTotals};
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 /// One round trip of one session's decode rows.
 #[derive(Clone, Copy, Debug)]
@@ -50,11 +52,62 @@ impl Work {
 #[derive(Default)]
 pub struct Statistics {
     counters: Mutex<PipelineCounters>,
+    /// Since the last `take_stage_times`.
+    stage_times: Mutex<HashMap<StageAddress, StageTimes>>,
+}
+
+impl Timing {
+    fn sum_stage_nanoseconds(&self) -> u64 {
+        self.compute_nanoseconds + self.exchange_nanoseconds + self.queue_nanoseconds + self.wake_nanoseconds
+    }
+}
+
+fn convert_to_seconds(nanoseconds: u64) -> f32 {
+    nanoseconds as f32 * 1e-9
 }
 
 impl Statistics {
     pub fn get_counters(&self) -> PipelineCounters {
         *self.counters.lock()
+    }
+
+    /// Each with its chain, and the index of its stage.
+    pub fn take_stage_times(&self) -> Vec<((ChainId, usize), StageTimes)> {
+        self.stage_times.lock().drain().map(|(address, times)| ((address.chain, address.stage_index), times)).collect()
+    }
+
+    fn add_stage_times(&self, address: StageAddress, times: StageTimes) {
+        self.stage_times.lock().entry(address).and_modify(|sum| *sum = *sum + times).or_insert(times);
+    }
+
+    /// The stage has changed a work's timing from `earlier` to `later`.
+    pub(crate) fn record_stage_timing(&self, address: StageAddress, earlier: Timing, later: Timing) {
+        // The first stage also has the time for which its scheduler has held the work.
+        let earlier = if address.stage_index == 0 { Timing::default() } else { earlier };
+        let compute_seconds = |get_time: fn(&Timing) -> u64| convert_to_seconds(get_time(&later) - get_time(&earlier));
+        let times = StageTimes {
+            work_count: 1.0,
+            compute_seconds: compute_seconds(|timing| timing.compute_nanoseconds),
+            exchange_seconds: compute_seconds(|timing| timing.exchange_nanoseconds),
+            queue_seconds: compute_seconds(|timing| timing.queue_nanoseconds + timing.wake_nanoseconds),
+            ..StageTimes::default()
+        };
+        self.add_stage_times(address, times);
+    }
+
+    /// `previous_end` is that of the chain's previous round trip, and becomes the present time.
+    pub(crate) fn record_round_trip(&self, address: StageAddress, step: &DecodeStep, previous_end: &mut Instant) {
+        let (seconds, weight) = (convert_to_seconds(step.round_trip_nanoseconds), f32::from(!step.is_speculative));
+        let wire_nanoseconds = step.round_trip_nanoseconds.saturating_sub(step.timing.sum_stage_nanoseconds());
+        let times = StageTimes {
+            round_trip_count: weight,
+            round_trip_seconds: weight * seconds,
+            wire_seconds: weight * convert_to_seconds(wire_nanoseconds),
+            active_seconds: seconds.min(std::mem::replace(previous_end, Instant::now()).elapsed().as_secs_f32()),
+            work_seconds: seconds,
+            ..StageTimes::default()
+        };
+        self.add_stage_times(address, times);
     }
 
     pub fn record_busy_time(&self, duration: Duration) {
@@ -74,7 +127,11 @@ impl Statistics {
         }
     }
 
-    pub fn record_token(&self, mut outcome: TokenOutcome) {
+    pub(crate) fn record_token(&self, address: StageAddress, mut outcome: TokenOutcome) {
+        self.add_stage_times(
+            address,
+            StageTimes { token_count: 1.0, position_sum: outcome.position as f32, ..StageTimes::default() },
+        );
         let mut counters = self.counters.lock();
         outcome.add_to_traffic(&mut counters.traffic);
         for (kind, _) in DrafterKind::ALL {
@@ -96,10 +153,7 @@ impl Statistics {
 
     pub fn record_decode(&self, step: DecodeStep) {
         let DecodeStep { round_trip_nanoseconds, timing, token_count, is_speculative, .. } = step;
-        let stage_nanoseconds = timing.compute_nanoseconds
-            + timing.exchange_nanoseconds
-            + timing.queue_nanoseconds
-            + timing.wake_nanoseconds;
+        let stage_nanoseconds = timing.sum_stage_nanoseconds();
         let mut counters = self.counters.lock();
         counters.decode_token_count += u64::from(token_count);
         counters.accepted_draft_token_count += u64::from(token_count - u32::from(!is_speculative));
