@@ -33,4 +33,9 @@ With a long query, two of 30 differed by 0.1: Transformers gives the odd token o
 
 Cohere's two Python clients and the `ExternalReranker` of Open WebUI 0.12.4 work unchanged. Open WebUI's whole server was not run.
 
+| On one thread | 20 chunks of 1,000 characters | 200 chunks | The 200 as one text |
+| --- | --- | --- | --- |
+| Embeddings | 1.07 s | 9.4 s | 8.0 s |
+| Reranking | 1.14 s | 10.3 s | |
+
 A batch's embeddings had the priority of a prompt. They now run only while the node's stages have no work.

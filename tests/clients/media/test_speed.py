@@ -73,3 +73,18 @@ def test_progress_of_a_prompt_is_shown_on_another_node(cluster):
         answer = executor.submit(create_completion, node, "a long prompt " * 70, 1)
         assert 0 < wait_until(find_progress)["done_percent"] < 100
         answer.result()
+
+
+def test_status_says_that_a_plan_waits_for_an_answer(tmp_path):
+    """The budget holds either model, but not both."""
+    with LocalCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        [node] = cluster.start_nodes(
+            ["130MB"], "--model", "synthetic:tiny,layers=16", "--context", 8192, "--sessions", 1
+        )
+        with create_completion(node, "Hello", 8000, stream=True) as stream:
+            next(iter(stream))
+            change = executor.submit(node.run_command, "model", "set", "synthetic:tiny,layers=16,seed=2")
+            expected = "waits for running answers, which hold the memory that it needs on node-0"
+            wait_until(lambda: expected in node.run_command("status"))
+        change.result()
+        wait_until(lambda: "waits for" not in node.run_command("status"))
