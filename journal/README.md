@@ -149,6 +149,7 @@ the day; `docs/` has the current ones.
 - [Keys, cache scopes, and revocation on a full disk](keys.md)
 - [Shared prompts](shared-prompts.md)
 - [No client gives up on a working request](client-timeouts.md)
+- [Why is it slow?](why-slow.md)
 - [Document search with clients' defaults](document-search.md)
 - [Jobs: background responses, files and batches](jobs.md)
 - [One address and one request list for the cluster](sharing.md)
