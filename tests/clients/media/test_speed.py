@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import LocalCluster, wait_until
 
-MODEL = ["--model", "synthetic:tiny,layers=12", "--context", 1024, "--sessions", 1]
+MODEL = ["--model", "synthetic:tiny,layers=12", "--context", 16384, "--sessions", 1]
 PART_NAMES = ["compute_seconds", "queue_seconds", "link_seconds", "disk_seconds"]
 
 
@@ -18,7 +18,7 @@ def cluster(tmp_path_factory):
         placement = cluster.write_placement({"first": 4, "slow": 4, "full": 4})
         join_code = cluster.start_node("first", "--memory", "200MB", "--new", *MODEL, placement).run_command("invite")
         cluster.start_node("slow", "--memory", "200MB", "--join", join_code, "--kernels", "scalar")
-        cluster.start_node("full", "--memory", "200MB", "--join", join_code, "--disk", "18MB")
+        cluster.start_node("full", "--memory", "200MB", "--join", join_code, "--disk", "25MB")
         for node in cluster.nodes.values():
             wait_until(lambda node=node: node.fetch_json("/health"))
         yield cluster
@@ -70,7 +70,7 @@ def test_progress_of_a_prompt_is_shown_on_another_node(cluster):
         )
 
     with ThreadPoolExecutor() as executor:
-        answer = executor.submit(create_completion, node, "a long prompt " * 70, 1)
+        answer = executor.submit(create_completion, node, "a long prompt " * 200, 1)
         assert 0 < wait_until(find_progress)["done_percent"] < 100
         answer.result()
 
@@ -83,7 +83,7 @@ def test_status_says_that_a_plan_waits_for_an_answer(tmp_path):
         )
         with create_completion(node, "Hello", 8000, stream=True) as stream:
             next(iter(stream))
-            change = executor.submit(node.run_command, "model", "set", "synthetic:tiny,layers=16,seed=2")
+            change = executor.submit(node.run_command, "model", "set", "synthetic:tiny,layers=15")
             expected = "waits for running answers, which hold the memory that it needs on node-0"
             wait_until(lambda: expected in node.run_command("status"))
         change.result()
