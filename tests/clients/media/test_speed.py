@@ -1,6 +1,7 @@
 """What status and `doctor` say about a slow cluster."""
 
 import json
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,10 +70,9 @@ def test_progress_of_a_prompt_is_shown_on_another_node(cluster):
             (each for request in requests if (each := request["prompt_progress"]) and each["remaining_seconds"]), None
         )
 
-    with ThreadPoolExecutor() as executor:
-        answer = executor.submit(create_completion, node, "a long prompt " * 200, 1)
+    with create_completion(node, "a long prompt " * 200, 1, stream=True):
         assert 0 < wait_until(find_progress)["done_percent"] < 100
-        answer.result()
+        assert re.search(r"prefilling \d+%, \d+ s left", viewer.run_command("status"))
 
 
 def test_status_says_that_a_plan_waits_for_an_answer(tmp_path):
