@@ -26,3 +26,8 @@ A sample covers the last minute of work, and lasts five minutes, since people as
 - The limit is that of one machine with the sum of the measured rates, which computes the works in flight as one batch. Its clock runs only while a token is in the chain, so an idle minute does not lower the share. Unlike the testbed's roofline, it gives no credit for prompts.
 
 The stages' parts are measured apart from the round trip, so the test compares their sum with it, and the rate with the client's.
+
+## A first run
+
+Three stages of four layers shared a busy machine, and the second had scalar kernels. Status on the third showed 1.1, 18.6 and 1.1 ms of computing. All parts added up to 23.4 ms, as did the round trip.
+`doctor` named the slow machine, and the advice was to end the forced placement. The figures were not compared on groups, with drafts or with experts on disk, nor timed on 1,000 nodes.
