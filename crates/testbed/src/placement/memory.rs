@@ -100,6 +100,8 @@ pub async fn check_paged_memory(options: &PlacementOptions) -> Result<()> {
     };
     let (initial_bytes, start_time) = (fetch_on_disk_bytes().await?, Instant::now());
     print_memory(&mut cluster)?;
+    // These prompts end one after another. Their repetitions read the stored pages, and so all run at once.
+    fill_contexts(&cluster, 1).await?;
     let request_count = fill_contexts(&cluster, 1).await?.len();
     let sizes = [initial_bytes, stage.on_disk_bytes, fetch_on_disk_bytes().await?];
     let [initial_size, planned_size, final_size] = sizes.map(format_size);

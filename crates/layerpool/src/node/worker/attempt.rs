@@ -86,10 +86,7 @@ impl Attempt {
     /// Runs until it fails or is dropped, which frees the attempt's memory.
     pub async fn run_effects(mut self, mut effects: Effects) {
         let Err(error) = self.load_and_serve(&mut effects).await;
-        let is_corrupt_shard = matches!(
-            error.downcast_ref(),
-            Some(EngineError::ShardRead { source, .. }) if source.kind() == io::ErrorKind::InvalidData
-        );
+        let is_corrupt_shard = is_corrupt_shard(&error);
         // An `EngineError` includes its cause.
         let reason = error.downcast_ref().map_or_else(|| format!("{error:#}"), EngineError::to_string);
         self.events.send_event(Event::Failed { reason, is_corrupt_shard });
@@ -202,12 +199,17 @@ impl Attempt {
             self.report_unfilled_bytes(caches.map(|cache| cache.get_status()).sum());
             self.events.send_event(Event::ShardLoaded(shard.get_key()));
         };
-        futures::stream::iter(0..memory.reservation.shards.len())
-            .map(load_resident)
-            .buffer_unordered(self.worker.load_thread_count)
-            .inspect_ok(report_shard)
-            .try_collect()
-            .await
+        let loads = futures::stream::iter(0..memory.reservation.shards.len()).map(load_resident);
+        let mut results = loads.buffer_unordered(self.worker.load_thread_count).inspect_ok(report_shard);
+        let (mut shards, mut corruption) = (Vec::new(), None);
+        while let Some(result) = results.next().await {
+            match result {
+                // Pinned weights load quickly, so the next attempt fetches all corrupt shards instead of one.
+                Err(error) if header.config.experts.is_some() && is_corrupt_shard(&error) => corruption = Some(error),
+                result => shards.push(result?),
+            }
+        }
+        corruption.map_or(Ok(shards), Err)
     }
 
     fn report_unfilled_bytes(&self, status: ExpertCacheStatus) {
@@ -299,6 +301,10 @@ impl Attempt {
     fn get_memory(&self) -> anyhow::Result<Arc<HeldMemory>> {
         self.memory.clone().context("the worker has reserved no memory")
     }
+}
+
+fn is_corrupt_shard(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(EngineError::ShardRead { source, .. }) if source.kind() == io::ErrorKind::InvalidData)
 }
 
 /// The shards that this node loads for `assignment`. Without `profile`, only their keys and shares are valid.
