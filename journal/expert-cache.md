@@ -82,6 +82,9 @@ no expert was missed, and the speed was the resident one. Status predicted 12 to
 ## Faults found
 
 - A node whose metadata shard was deleted gave up its layers for 30 s instead of fetching it again. The case `damaged-experts` found that; the earlier test had damaged only layers.
+- After damage to all 34 shards of a stage, each load found one of them, and the next began again. One load now reads the pinned weights of all. Two random campaigns on cores that were overloaded tenfold
+  exceeded the 90 s for a recovery, one of them during these loads, with no wrong token.
+- The first version of `testbed placement paged-memory` did not end the loan, because its six prompts finished one after another. It now repeats them, so that all run at once.
 - A layer's cache began to fill while other layers' pinned weights were still loading from the same disk. Fills now wait for them. The gain was not measured.
 - A test of Ctrl-C on one of two needed machines failed, because the other one now replaces the chain alone. Tests about missing memory or fewer slots declare a slow disk.
 
