@@ -30,6 +30,16 @@ The simulator runs the shipped `Primary` under crashes, partitions, and full, ol
 
 For the last, letting the term decide would have been simpler. Then a sole voter with an old disk could undo a confirmed result.
 
+A model-run tester then found five more, through the API:
+
+| Fault | Fix |
+| --- | --- |
+| A node that had not learned of a personal key took its loopback client for the machine's owner, so a confirmed job was never found again | Job routes answer 503 to such a key |
+| A `user` in the query alone gave a response its own owner, but the cache of the caller without a label | That response gets a cache scope of its own |
+| Clients of one share link behind one address listed each other's files | They list nothing without a `cache_salt`. An id has 80 random bits |
+| After `model remove`, the default model answered a batch's remaining lines | A batch stores the added models' names |
+| In a pair, `leave` trusted a damaged part on the remaining disk | That disk first reads all its parts, within the departure's 20 s |
+
 ## Times
 
 From `tests/clients/media/time_jobs.py`: OpenAI's SDK against a follower of three nodes, which share four cores with the client. The build has the development profile.
@@ -56,3 +66,4 @@ The sums differ by 1%, and the worst pair by 9.7%, which is less than the runs a
 
 - A batch makes no progress while its chain has any other request.
 - Nothing was timed at the model's real size, where a chunk takes longer.
+- The sole voter of a pair, started alone from an old disk, misses confirmed jobs and serves deleted ones until the other machine returns.

@@ -26,6 +26,9 @@ pub struct Caller {
     scope_key: [u8; 32],
     /// Other people may have the same `scope_key`.
     has_shared_key: bool,
+    /// Its key has the form of a cluster's key. Once this node learns of that key, the client is another caller.
+    #[serde(skip)]
+    pub has_unknown_key: bool,
 }
 
 impl Caller {
@@ -49,7 +52,8 @@ impl Caller {
     pub fn from_loopback(node_secret: &str, unknown_key: Option<&str>, headers: &HeaderMap) -> Self {
         let mut claims = list_forwarders(headers);
         claims.push(unknown_key.unwrap_or_default().as_bytes());
-        Self::from_identity(node_secret, &[], &claims)
+        let has_unknown_key = unknown_key.is_some_and(|key| key.starts_with(crate::key_format::KEY_PREFIX));
+        Self { has_unknown_key, ..Self::from_identity(node_secret, &[], &claims) }
     }
 
     /// The client chooses its `claims`, so they subdivide its cache scope and earn it no turn in the queue.
@@ -64,6 +68,7 @@ impl Caller {
             queue_key: u64::from_le_bytes(std::array::from_fn(|index| queue_hash[index])),
             scope_key: hash_parts(&derive_hash("layerpool cache scope 1"), claims.iter().copied()),
             has_shared_key: false,
+            has_unknown_key: false,
         }
     }
 

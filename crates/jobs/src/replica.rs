@@ -28,6 +28,8 @@ pub enum Call {
     /// For the record with this id.
     WritePart(JobId, ByteBuf),
     ReadPart(ContentHash),
+    /// As `ReadPart`, but an intact part is answered without its bytes.
+    VerifyPart(ContentHash),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +97,9 @@ async fn handle_call(
         Call::WritePart(id, bytes) => {
             access_disk(disk, move |disk| disk.write_part(&bytes)).await.inspect_err(|_| _ = leases.remove(&id))?;
             Reply::Done
+        }
+        Call::VerifyPart(hash) => {
+            Reply::Part(access_disk(disk, move |disk| disk.read_part(hash)).await.map(|_| ByteBuf::new()))
         }
         Call::ReadPart(hash) => {
             Reply::Part(access_disk(disk, move |disk| disk.read_part(hash)).await.map(ByteBuf::from))

@@ -229,6 +229,10 @@ impl JobStore {
     /// Returns how many records still depend on `node` after `max_wait`.
     pub(crate) async fn wait_for_copies(&self, node: NodeId, max_wait: Duration) -> Result<usize, StoreError> {
         let deadline = Instant::now() + max_wait;
+        self.confirm_leadership().await?;
+        tokio::time::timeout_at(deadline, self.verify_last_replica(node))
+            .await
+            .map_err(|_| StoreError::Unavailable)??;
         loop {
             self.confirm_leadership().await?;
             let record_count = self.state.lock().primary.count_dependent_records(node);
@@ -237,6 +241,26 @@ impl JobStore {
             }
             sleep(Duration::from_millis(200)).await;
         }
+    }
+
+    /// If only one disk remains without `departing_node`, makes it read every part. A damaged one is then copied again.
+    async fn verify_last_replica(&self, departing_node: NodeId) -> Result<(), StoreError> {
+        let mut sessions = self.state.lock().sessions.clone();
+        let is_running = sessions.remove(&departing_node).is_some();
+        let Some((node, session)) = sessions.pop_first().filter(|_| is_running && sessions.is_empty()) else {
+            return Ok(());
+        };
+        for record in self.select_records(|_| true) {
+            for part in record.iter_parts() {
+                let reply = session.try_call(Call::VerifyPart(part.hash)).await.ok_or(StoreError::Unavailable)?;
+                if !matches!(reply, Reply::Part(Some(_))) {
+                    self.update_session(&session, |state| {
+                        state.primary.handle_damage(node, |held| held.iter_parts().any(|each| each == part))
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn advance_time(&self, replica_set: ReplicaSet) {

@@ -8,7 +8,7 @@ from pathlib import Path
 import openai
 import pydantic
 import pytest
-from job_cluster import MODEL, JobCluster, retry_request
+from job_cluster import MODEL, JobCluster, retry_request, select_free_address
 from local_cluster import LocalCluster, wait_until
 from openai.types.responses import Response, ResponseStreamEvent
 
@@ -110,6 +110,33 @@ def test_only_the_own_scope_reads_a_response(shared_cluster: JobCluster) -> None
     node.run_command("cache", "clear")
     assert wait_for_end(client, plain.id).output_text
     assert wait_for_end(client, labelled.id, extra_query={"user": "ana"}).output_text
+
+
+def test_label_in_the_query_shares_no_cache(shared_cluster: JobCluster) -> None:
+    client, cached_counts = shared_cluster.connect_client(), []
+    for query in ({}, {}, {"user": "ben"}):
+        created = create_response(client, "A private text. " * 40, extra_query=query)
+        cached_counts.append(
+            wait_for_end(client, created.id, extra_query=query).usage.input_tokens_details.cached_tokens
+        )
+    assert [count > 0 for count in cached_counts] == [False, True, False]
+
+
+def test_key_that_the_node_does_not_know_creates_no_job(shared_cluster: JobCluster) -> None:
+    with pytest.raises(openai.InternalServerError, match="503.*does not know the key"):
+        create_response(shared_cluster.connect_client(key="lp-" + "0" * 32), "Lost")
+
+
+def test_link_lists_files_only_with_a_salt(shared_cluster: JobCluster) -> None:
+    node = shared_cluster.list_running()[0]
+    node.run_command("share", "--plain-http", "--listen", select_free_address())
+    key = (node.directory / "api-key").read_text().strip()
+    client = shared_cluster.connect_client(node, key)
+    for resource in (client.files, client.batches):
+        with pytest.raises(openai.PermissionDeniedError, match="cache_salt"):
+            resource.list()
+        assert resource.list(extra_query={"cache_salt": "secret"}).data == []
+    node.run_command("share", "--stop")
 
 
 def test_cancellation_and_revocation_stop_the_work(shared_cluster: JobCluster) -> None:

@@ -197,3 +197,27 @@ def test_batch_gives_each_result_once_through_faults(tmp_path: Path) -> None:
                 "/chat/completions", body=build_body(int(result["custom_id"]), 16), cast_to=object
             )
             assert result["response"]["body"]["choices"] == expected["choices"]
+
+
+def test_no_other_model_answers_for_a_removed_one(cluster: JobCluster) -> None:
+    node, client = cluster.list_running()[0], cluster.connect_client()
+    node.run_command("model", "add", "synthetic:micro,layers=2", "--name", "legal", "--context", "256")
+    wait_until(lambda: all(len(each.openai.models.list().data) == 2 for each in cluster.list_running()))
+    text = "".join(encode_line(str(index), build_body(index, 64) | {"model": "legal"}) for index in range(5000))
+    batch = wait_for_batch(client, create_batch(client, text).id, lambda batch: batch.request_counts.completed > 0)
+    node.run_command("model", "remove", "legal")
+    batch = wait_for_batch(client, batch.id)
+    assert {each["response"]["body"]["model"] for each in read_results(client, batch.output_file_id)} == {"legal"}
+    assert {each["error"]["code"] for each in read_results(client, batch.error_file_id)} == {"model_not_found"}
+
+
+def test_departure_replaces_a_damaged_last_copy(tmp_path: Path) -> None:
+    with JobCluster(tmp_path) as cluster:
+        cluster.start_cluster(2)
+        leaving_node, remaining_node = cluster.list_running()
+        file = cluster.connect_client().files.create(file=("a.jsonl", b"intact"), purpose="batch")
+        [path] = (remaining_node.directory / "jobs/parts").iterdir()
+        path.write_bytes(path.read_bytes()[:-1] + b"?")
+        leaving_node.run_command("leave")
+        leaving_node.kill_process()
+        assert retry_request(lambda: cluster.connect_client().files.content(file.id).content) == b"intact"

@@ -7,11 +7,12 @@ use super::job::{BatchDetails, BatchProgress, Contents, Job, Kind, Outcome};
 use super::runner::{retry_request, retry_write};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
-use crate::protocols::run_batch_request;
+use crate::model_name::read_model_name;
+use crate::protocols::{build_removal_error, run_batch_request};
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use layerpool_jobs::{Content, ContentWriter, MAX_PART_BYTES, StoreError};
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, ModelUse};
 use serde::Deserialize;
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -131,9 +132,30 @@ async fn run_request(
     details: &BatchDetails,
     body: Bytes,
 ) -> Result<Vec<u8>, ApiError> {
+    let added_name = (!details.added_names.is_empty())
+        .then(|| read_model_name(&body))
+        .filter(|name| details.added_names.contains(name));
     let run_attempt = || async {
-        run_batch_request(&host.state, &host.refresh_caller(caller), (details.endpoint, details.model), body.clone())
-            .await
+        if let Some(name) = added_name {
+            _ = host
+                .state
+                .backend
+                .find_added_model(name, ModelUse::Generation)
+                .await
+                .ok_or_else(build_removal_error)?;
+        }
+        let response = run_batch_request(
+            &host.state,
+            &host.refresh_caller(caller),
+            (details.endpoint, details.model),
+            body.clone(),
+        )
+        .await?;
+        // The model may have been removed after that check.
+        added_name
+            .is_none_or(|name| read_model_name(&response) == name)
+            .then_some(response)
+            .ok_or_else(build_removal_error)
     };
     tokio::select! {
         response = retry_request(run_attempt) => response,

@@ -17,6 +17,7 @@ use axum::http::Uri;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use layerpool_jobs::Content;
+use layerpool_types::ModelNameHash;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,6 +63,7 @@ async fn create_batch(
     let details = BatchDetails {
         endpoint,
         model: host.state.backend.get_model().ok().map(|model| EarlierModel::from_model(&model)),
+        added_names: host.state.backend.list_added_models().iter().map(|model| ModelNameHash::new(&model.id)).collect(),
         deadline_unix_seconds: crate::get_unix_seconds() + window_seconds,
         output_retention_seconds,
         request_count,

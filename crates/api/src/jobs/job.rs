@@ -5,7 +5,7 @@ use crate::error::ApiError;
 use crate::protocols::{BatchEndpoint, EarlierModel};
 use axum::http::StatusCode;
 use layerpool_jobs::{Content, Rank, Record, StoreError, Version};
-use layerpool_types::JobId;
+use layerpool_types::{JobId, ModelNameHash};
 use serde::{Deserialize, Serialize};
 use std::time::UNIX_EPOCH;
 
@@ -72,6 +72,8 @@ pub struct ResponseDetails {
 pub struct BatchDetails {
     pub endpoint: BatchEndpoint,
     pub model: Option<EarlierModel>,
+    /// The added models at its creation. No other model answers a line that names one.
+    pub added_names: Vec<ModelNameHash>,
     pub deadline_unix_seconds: u64,
     pub output_retention_seconds: u64,
     pub request_count: u32,

@@ -14,7 +14,7 @@ use crate::protocols::{EarlierModel, ParsedRequest, ResponseEncoder, encode_name
 use crate::state::ApiState;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, Request, State};
-use axum::http::{StatusCode, Uri, header};
+use axum::http::{Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -71,7 +71,9 @@ pub async fn submit_response(
         let description = encoder.build_queued_response(&id.to_string(), created_unix_seconds, request).to_string();
         let (seed, model) = (request.seed.to_string(), EarlierModel::from_model(&request.model));
         let details = ResponseDetails { seed, model, is_stored: encoder.is_stored, attempt_count: 0 };
+        let owner = derive_owner(open_request.get_caller(), uri, encoder.scope_labels.clone())?;
         let header = NewResponse {
+            has_query_labels: owner != open_request.get_caller().derive_job_owner(&encoder.scope_labels),
             id,
             created_unix_seconds,
             details,
@@ -81,7 +83,6 @@ pub async fn submit_response(
         let chunks = [Bytes::from(description), parsed.body.clone()].map(Ok::<_, std::convert::Infallible>);
         let builder = Request::post("/v1/responses").header(NewResponse::HEADER, encode_header(&header));
         let request = builder.body(Body::from_stream(stream::iter(chunks))).map_err(convert_failure)?;
-        let owner = derive_owner(open_request.get_caller(), uri, encoder.scope_labels.clone())?;
         send_request(state, open_request.clone(), owner, request).await
     };
     let result = result.await;
@@ -101,6 +102,12 @@ async fn relay_request(
     let (parts, body) = request.into_parts();
     let admit_request = || {
         let owner = derive_owner(&caller, &parts.uri, Default::default())?;
+        let is_listing = parts.method == Method::GET && ["/v1/files", "/v1/batches"].contains(&parts.uri.path());
+        if is_listing && caller.has_shared_scope(parse_query::<ScopeLabels>(&parts.uri)?.cache_salt.as_deref()) {
+            let message =
+                "other people may have this key and address, so a list needs a personal key or a secret `cache_salt`";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+        }
         // The client's other headers, such as its key, stay on this node.
         let mut builder =
             Request::builder().method(parts.method).uri(parts.uri.path_and_query().map_or("/", |path| path.as_str()));
@@ -124,6 +131,10 @@ async fn relay_request(
 
 /// `body_labels` take precedence over those in the query.
 fn derive_owner(caller: &Caller, uri: &Uri, body_labels: [Option<String>; 3]) -> Result<[u8; 32], ApiError> {
+    if caller.has_unknown_key {
+        let reason = "this machine does not know the key yet, or it belongs to another cluster";
+        return Err(GenerationError::Unavailable(reason.into()).into());
+    }
     let (ScopeLabels { user, safety_identifier, cache_salt }, [own_user, own_identifier, own_salt]) =
         (parse_query(uri)?, body_labels);
     Ok(caller.derive_job_owner(&[own_user.or(user), own_identifier.or(safety_identifier), own_salt.or(cache_salt)]))

@@ -28,6 +28,8 @@ pub struct NewResponse {
     pub details: ResponseDetails,
     pub description_bytes: usize,
     pub is_streamed: bool,
+    /// The body alone would select another person's cache scope, so the response gets one of its own.
+    pub has_query_labels: bool,
 }
 
 impl NewResponse {
@@ -54,7 +56,7 @@ async fn create_response(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let NewResponse { id, created_unix_seconds, details, description_bytes, is_streamed } =
+    let NewResponse { id, created_unix_seconds, details, description_bytes, is_streamed, has_query_labels } =
         decode_header(&headers, NewResponse::HEADER)?;
     let permits = host.creation_permits.acquire_permits(requester.caller.get_queue_key()).await;
     let ([mut description, mut input], mut chunks) =
@@ -77,7 +79,7 @@ async fn create_response(
     job.details.created_unix_seconds = created_unix_seconds;
     // The job must not exist if its client gets an error.
     let response = describe_response(&host, &job).await?;
-    host.new_callers.lock().insert(id, requester.caller.clone());
+    host.new_callers.lock().extend((!has_query_labels).then(|| (id, requester.caller.clone())));
     host.create_job(&requester, &job).await.inspect_err(|_| _ = host.new_callers.lock().remove(&id))?;
     Ok(if is_streamed { stream_events(host, id, response, None) } else { Json(response).into_response() })
 }

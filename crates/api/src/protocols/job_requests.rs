@@ -52,17 +52,17 @@ impl EarlierModel {
     /// Its errors are not retryable, since no client could correct the request.
     fn check_request(self, request: &Request, model: &ServedModel) -> Result<(), ApiError> {
         if self.is_added && !model.is_added {
-            return Err(ApiError::new(
-                StatusCode::NOT_FOUND,
-                "model_not_found",
-                "the model was removed while the job waited",
-            ));
+            return Err(build_removal_error());
         }
         if request.has_token_ids() && model.hash != self.hash {
             return Err(ApiError { status: StatusCode::GONE, ..GenerationError::ModelChanged.into() });
         }
         Ok(())
     }
+}
+
+pub fn build_removal_error() -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, "model_not_found", "the model was removed while the job waited")
 }
 
 /// Every attempt has the seed and the template's date of the first.

@@ -25,7 +25,9 @@ mod windows;
 pub use blocks::encode_named_event;
 pub use body::{parse_body, replace_lone_surrogates};
 pub use fields::Fields;
-pub use job_requests::{BatchEndpoint, EarlierModel, run_batch_request, start_background_response};
+pub use job_requests::{
+    BatchEndpoint, EarlierModel, build_removal_error, run_batch_request, start_background_response,
+};
 pub use parsed_request::ParsedRequest;
 pub use responses::ResponseEncoder;
 use responses::Responses;
