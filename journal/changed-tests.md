@@ -333,3 +333,66 @@ This reading was model-run, by a reader who wrote none of the changes. It covere
 `evening-failure`, `restart-beside-smaller-standby`, `wireless-stages-leave-at-peak` and `faults-during-restoration` need a loss that costs slots, which experts on disk would save.
 Their nodes now declare no usable disk rate. Their limits and workloads are unchanged, and `evening-takeover` covers the default. No second reader has checked this.
 The other three passed. `restart-beside-smaller-standby` failed both of its runs, on cores with a load of 60 and 200: once with gaps of 9 s, and once since its streams outlasted the 90 s for the recovery. It has had no run on idle cores.
+
+## Groups, experts on disk and jobs
+
+This review was model-run, by a reader who wrote none of the changes. It covers cca7836f to 6e514ad1, and ran nothing. No golden trace changed.
+
+| Test or checker | Change | Verdict |
+| --- | --- | --- |
+| The fault checker's `check_chains` | `on_disk_bytes` counts as weights | Justified by experts on disk, but **weaker:** it has no upper bound, so a stage may report pinned weights as on disk. The sampled memory is still checked |
+| Its `check_budgets` | A shared layer counts with the newest chain's size | Justified: two chains share one cache, which is resized |
+| The simulator's `check_budget` | Divides by share, and subtracts bytes on disk | As strict: it caps them at the experts' bytes, and a planted defect tests that |
+| Its `check_layers` and `count_serving_slots` | Shares must partition each layer, and member links must work | Stricter |
+| All existing scenarios of the control simulator | Seeds below 1,000,000,000 use `GroupPolicy::Never` | **Weaker:** only two tests use the default policy. Changes of plan and of model run with groups forced or disabled. Three tests failed with the default, and are not named |
+| The simulator's datagrams and metadata | None reaches an erased identity, and a fetch stores the metadata | Justified: both match the real node |
+| Its `lower_budget` | A member keeps three quarters of its memory | As strict: unchanged without groups |
+| The planner's `Simulation::new` | No disk has a measured rate | **Weaker:** only the scenarios of paging.rs can page, whereas real nodes measure their disks |
+| `the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_good_wifi` | `Never` in its three cases, and one more with the default | **Weaker:** good Wi-Fi has no expectation under the default |
+| `slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_link_of_the_spare` | `Never` | **Weaker:** the default proposes a group with the slow machine, and nothing checks the result |
+| `chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room` | `Never` | Justified for the unchanged chain. **Weaker** for the last assertion, that a drafter is assigned |
+| `a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures` | `Never` | Justified: its thresholds compare two single machines |
+| `check_standbys` | `check_chain` replaces the comparison of layers | Stricter: it also checks shares and memory, independently of the search |
+| `the_search_is_within_two_percent_of_exhaustive_search` | Its seeds moved into a function | As strict for single machines. Groups have a separate, looser test |
+| The tests of operations/exits.rs | `prevent_paging` in their shared set-up | Justified for needed stages, but **weaker:** it applies to the whole file, and no test interrupts a stage whose peer can take over from disk |
+| `evening-failure`, `restart-beside-smaller-standby`, `wireless-stages-leave-at-peak`, `faults-during-restoration` | `prevent_paging` | Justified: they need a loss of slots. **Their default is unverified:** `evening-takeover` fails on an open bug. The second case has not passed since the change |
+| `short-power-loss` | Forced placement | **Weaker:** the default now has a standby with experts on disk, and no case times a short power loss beside it |
+| `testbed faults` | A further topology, faults of expert reads, and cuts between members | Stricter. The first ten clusters keep their topologies. The 100 Mbit/s limit applies only to the new `--groups` |
+| The testbed's `has_state`, load and `measure` | A further preset, and records of untimed requests | As strict: each finished request is still checked |
+| `restarted_node_is_healthy_only_once_its_layers_are_in_memory` | A dense model | Justified: only pinned weights precede health. A new test covers the sparse model and the later fill |
+| `no_node_reports_serving_while_a_stage_reloads_without_a_leader` | Likewise | Justified: the same assertion, for a model that is all pinned |
+| Three tests on Btrfs | Also skipped without `mkfs.btrfs` | As strict in CI, which installs it |
+| `tasks_cover_each_part_of_each_product_once` | The assertion of one panel for each part was deleted | Justified: it protected the choice of a lock, which now depends on the group of rows |
+| `a_stage_stays_within_its_profile_and_runs_without_allocating` | Adds experts on disk | Stricter |
+| `bits_do_not_depend_on_instruction_set_batch_split_or_stale_bytes` | Merges several rows for two of three stale bytes | As strict: a third of the cases keep one row |
+| `shared_passes_change_no_output_with_experts_state_or_a_prediction_layer` | Four more seeds with a slow stage. `joined_chunk_count` was deleted | The deletion is justified, since drafts no longer join chunks. **Weaker:** one `any` spans both kinds of seeds, so merged chunks can satisfy it in place of drafts. Nothing asserts that a chunk joined a decode batch, which needs eight decode jobs beside the prompt; there are eight clients |
+| `blocked_drafts_join_a_chunk_and_hold_their_slot_until_its_layer_ends` | Deleted | Justified: the mechanism was removed |
+| `probable_draft_overtakes_a_background_chunk_but_no_decode_row` | 0.55 instead of 0.95 | Stricter: it is just above the new threshold of 0.5. Another test keeps 0.3 behind the chunk |
+| The mock chain's row bound | Adds `reserved_draft_rows` | As strict, since the value is 0 in every test. **That hides the default:** no test bounds the rows with a reserve |
+| `group_divides_the_reads_of_a_lone_token_and_adds_two_exchanges_for_each_layer` | Expects an overhead for each exchange | Justified: the simulation has it too, and the tolerance is unchanged |
+| `the_scarcer_resource_limits_the_requests` | 2,560 requests instead of 1,024 | Justified by the new limit, with one more case |
+| `test_simultaneous_chunks_beyond_the_limit_of_open_requests_are_all_embedded` | The node has about 1,750 connections instead of 1,280 | **Weaker:** its 1,500 connections still exceed the limit of requests, but no longer that of connections |
+| `test_bad_request_is_refused`, `test_ollama_client_gets_the_same_vectors_and_truncates_only_on_request` | A long text is refused only with `truncate: false`, and OpenAI's token ids are accepted | Justified: both are documented, and new tests cover the defaults |
+| `compact_file_has_the_same_shards_and_no_two_are_equal` | Only the distinct shards remain | Justified: the compact format was removed |
+| The other tests of bench-model | New signatures and messages | As strict |
+| `waitUntilServing` in the page tests | Two nodes need one voter | As strict: only a new test has two nodes |
+| The coordinator's timers | 18d56165 deleted the wait after an activation, and 9a2fd81d restored it | Stricter: the seed that lost a stream is now a test. No `Timer` was deleted |
+| `displayed_source_parses_to_itself`, `conversation_stays_on_its_chain_unless_another_finishes_much_sooner`, `batches_grow_with_shared_weights_with_sessions_and_with_fewer_stages`, `near_copy_is_awaited_and_a_busy_source_sends_only_first_copies` | More cases | Stricter |
+| The remaining changed tests | New fields, parameters or names | As strict |
+
+Each of the 159 new Rust and Python tests has an assertion, or calls a function that has one. `invariants_hold_and_service_returns_where_groups_are_faster` does not assert that any seed formed a group, so it may test only single machines.
+
+**Restored after this review,** with no second reading:
+
+| Test | Added check | Remaining gap |
+| --- | --- | --- |
+| The control simulator | 20 seeds of `run_short_fault`, 8 of `run_commands_and_fault` and 2 of `run_changes` with the default policy | They do not assert that a group formed. The three failed tests remain unnamed |
+| `invariants_hold_and_service_returns_where_groups_are_faster` | It asserts a committed group. None of its 30 seeds had one, so 12 more have a CPU share of 10% | |
+| `shared_passes_change_no_output_...` | Slow seeds must merge passes for each architecture, and normal seeds for at least one | Drafts no longer merge. Normal seeds merge only the chunks of competing prompts, and those of `qwen35moe` merge none |
+| `chunk_that_joins_a_decode_batch_changes_no_output` | New: a chunk joins with `min_sharing_job_count` = 1, and none with `u32::MAX` | The stage simulation does not reach the default threshold |
+| `random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact` | 30 more seeds with `reserved_draft_rows` = 10 | |
+| The planner's three tests with `Never` | Each has a case with `WhereFaster`: good Wi-Fi adds no laptop, the slow stage's replacement is 1.5 times as fast, and a drafter is assigned | |
+| The planner's repairs and standbys | Two scenarios of each also run with `set_disk_rate` | The others have no disk rate |
+
+**Still open,** since they need processes: the bound of `on_disk_bytes` in `check_chains`, operations/exits.rs with paging, the default of the four cases with `prevent_paging`,
+`short-power-loss` beside a standby with experts on disk, and the test beyond the limit of connections.

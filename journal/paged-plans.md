@@ -37,7 +37,7 @@ Its replacement was the best plan without it, which once had new layers for all 
 
 The first run of `evening-takeover` took over well, but then failed. The workstation returned, and the planner proposed the best new chain. The running streams' plan did not list it, so they
 stayed on the disks for another 190 s, and the new chain waited for their memory. The simulator had missed that, since its test ended the stream before it checked for residence.
-The planner now prefers a former chain that the streams' plan lists, but a second run showed that [this has no effect yet](bugs/streams-delay-return-to-memory.md).
+A preference for a former chain that the streams' plan lists had no effect in a second run, and was deleted. [The bug is open](bugs/streams-delay-return-to-memory.md).
 
 At full size, a slow machine's replacement by a spare then waited 14 minutes for the running answers. Its standby was now a shared takeover, so the plan no longer listed the simple swap. That is inferred from the plans, and reproduced in the planner's tests.
 A plan now lists both, and keeps copies only for the shared one. A loss selects by the load time, and a slowdown by speed.

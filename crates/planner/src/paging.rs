@@ -17,11 +17,10 @@ use crate::{
     repair::build_shifting_hosts,
     replicas::search_plan,
     search::{SearchOptions, search_chain, shortlist_hosts},
-    standby::list_usable_standbys,
     sum_assigned_bytes,
 };
 use layerpool_types::{ChainId, ChainPhase, NodeId, PagingCost, Share, Stage, format_size};
-use std::{cmp::Reverse, collections::BTreeSet, ops::Range, slice::from_ref};
+use std::{collections::BTreeSet, ops::Range, slice::from_ref};
 
 /// Of the memory that a chain would need without its disks. It covers a pool that is 25% short, with the part of each
 /// budget that no plan assigns.
@@ -193,19 +192,6 @@ fn list_shifting_hosts<'a>(context: &Context<'a>, current: &CurrentChain) -> Vec
     build_shifting_hosts(context, &stages, &context.list_hosts(|id| stages.iter().all(|stage| stage.node != id)))
 }
 
-/// The chains in memory to which the streams of `current` can move, fastest first. A new chain would have to wait until
-/// those streams have ended, at the speed of the disks.
-fn list_former_chains(context: &Context, current: &CurrentChain) -> impl Iterator<Item = Vec<ChainLayout>> + use<> {
-    let (mut chains, slot_count) =
-        (list_usable_standbys(context, current, |_| true, &BTreeSet::new()), current.chain.slot_count);
-    chains.retain(|chain| Some(chain.epoch) <= current.stream_epoch && chain.slot_count == slot_count);
-    let mut layouts = Vec::from_iter(chains.into_iter().map(ChainLayout::from));
-    layouts.retain(|layout| layout.sum_on_disk_bytes() == 0);
-    // The bits of non-negative floats are ordered like their values.
-    layouts.sort_by_cached_key(|layout| Reverse(context.estimate_token_rate(from_ref(layout), slot_count).to_bits()));
-    layouts.into_iter().map(|layout| vec![layout])
-}
-
 /// Gives all slots to a single intact chain for which no memory has them.
 pub(crate) fn propose_paged_restoration(state: &PolicyState, now_ms: u64, inputs: Inputs) -> Option<Proposal> {
     let ([current], slot_count) = (inputs.chains, inputs.workload.session_count) else { return None };
@@ -299,9 +285,7 @@ impl PagingPolicy {
                     .filter(has_less_on_disk)
                     .filter(|_| current.phase == ChainPhase::Active)
             };
-            let search_resident = || search_plan(&context, &hosts, slot_count).filter(is_better);
-            self.replacement =
-                list_former_chains(&context, current).find(is_better).or_else(search_resident).or_else(search_paged);
+            self.replacement = search_plan(&context, &hosts, slot_count).filter(is_better).or_else(search_paged);
         }
         let added = self.replacement.clone().filter(is_better)?;
         let reason = format!(

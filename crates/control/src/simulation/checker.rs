@@ -47,6 +47,13 @@ impl Checker {
         self.loaded_stages.insert((chain, node));
     }
 
+    /// Whether any committed plan has listed a chain in which several stages share a layer.
+    #[cfg(test)]
+    pub fn has_committed_group(&self) -> bool {
+        let mut chains = self.plan_chains.values().flat_map(BTreeMap::values);
+        chains.any(|chain| layerpool_types::list_groups(&chain.stages).any(|members| members.len() > 1))
+    }
+
     pub fn take_violation(&mut self) -> Result<(), String> {
         self.violation.take().map_or(Ok(()), Err)
     }

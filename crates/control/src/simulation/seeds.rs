@@ -1,6 +1,6 @@
 //! Runs a seeded check over a range of seeds on all cores.
 
-use super::machine::FIRST_GROUP_SEED;
+use super::machine::{FIRST_FASTER_GROUP_SEED, FIRST_GROUP_SEED};
 use std::{
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -49,6 +49,11 @@ pub fn assert_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<()
 /// The same with the seeds at which the planner forms groups.
 pub fn assert_group_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<(), String> + Sync) {
     assert_seeds_pass(default_count, |seed| run_seed(FIRST_GROUP_SEED + seed));
+}
+
+/// The same with the seeds that have the default policy, `GroupPolicy::WhereFaster`.
+pub fn assert_faster_group_seeds_pass(default_count: u64, run_seed: impl Fn(u64) -> Result<(), String> + Sync) {
+    assert_seeds_pass(default_count, |seed| run_seed(FIRST_FASTER_GROUP_SEED + seed));
 }
 
 /// Asserts that one of the first `seed_count` seeds fails with a message that contains `expected`.

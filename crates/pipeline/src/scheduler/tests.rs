@@ -418,10 +418,11 @@ impl MockChain {
 #[test]
 fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
     let mut draft_outcomes = BTreeSet::new();
-    for (seed, stage_count) in (0..100).flat_map(|seed| [(seed, 1), (seed, 20)]) {
+    for (seed, stage_count) in (0..130).flat_map(|seed| [(seed, 1), (seed, 20)]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let is_speculation_enabled = seed % 4 > 0;
-        let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled, ..CONFIG });
+        let reserved_draft_rows = if seed < 100 { 0 } else { 10 };
+        let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled, reserved_draft_rows, ..CONFIG });
         chain.stage_count = stage_count;
         let mut requests: Vec<GenerationRequest> = Vec::new();
         let mut cancelled = Vec::new();

@@ -54,6 +54,8 @@ struct Fixture {
     has_takeovers: bool,
     /// The first stage is slow and chunks are short, so that they queue there and share passes.
     has_slow_stage: bool,
+    /// Overrides `BatchLimits::min_sharing_job_count`, whose default needs more than `CLIENT_COUNT` sessions.
+    min_sharing_job_count: Option<u32>,
 }
 
 impl Fixture {
@@ -73,6 +75,7 @@ impl Fixture {
             has_groups: false,
             has_takeovers: false,
             has_slow_stage: false,
+            min_sharing_job_count: None,
         }
     }
 }
@@ -92,6 +95,8 @@ struct Coverage {
     rejection_count: u32,
     /// Steps that have finished several works of one session.
     merged_pass_count: u32,
+    /// Steps that have forwarded both a prompt chunk and a decode work.
+    joined_chunk_count: u32,
     lease_query_count: u64,
     /// Those that are not bulk, and those that are.
     member_message_counts: [u32; 2],
@@ -103,6 +108,10 @@ impl Coverage {
     fn record_step(&mut self, frames: &[Frame]) {
         let ids = Vec::from_iter(frames.iter().filter_map(Frame::get_work_id));
         self.merged_pass_count += u32::from(ids.iter().any(|a| ids.iter().any(|b| a.0 == b.0 && a.1 != b.1)));
+        let has_work = |is_decode| {
+            frames.iter().any(|frame| matches!(frame, Frame::Work(_, work, _) if work.is_decode() == is_decode))
+        };
+        self.joined_chunk_count += u32::from(has_work(true) && has_work(false));
     }
 }
 

@@ -40,10 +40,10 @@ fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> Dra
 
 #[test]
 fn chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room() {
-    for (layer_count, has_room) in [(5, false), (7, true)] {
+    let cases = [GroupPolicy::Never, GroupPolicy::WhereFaster].map(|policy| [(policy, 5, false), (policy, 7, true)]);
+    for (policy, layer_count, has_room) in cases.concat() {
         let (mut simulation, draft) = build_pool(&["equal 3 1 50 CABLE"], layer_count, 2);
-        // Groups would replace the chain for their own gain.
-        simulation.pool.group_policy = GroupPolicy::Never;
+        simulation.pool.group_policy = policy;
         simulation.run_until_active();
         let stages = Vec::from_iter([0, 1, 2].map(|index| build_stage(&simulation, index, 4 * index as u32, 4)));
         let chain = ChainLayout { slot_count: 2, stages }.into_chain(1, &simulation.workload);
@@ -52,8 +52,11 @@ fn chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room() {
         simulation.pool.draft = Some(draft);
         assert_eq!(!assign_drafters(&simulation, &Default::default()).is_empty(), has_room);
         simulation.run_seconds(900);
-        assert_eq!(simulation.chains[0].chain == chain, has_room);
-        assert!(!assign_drafters(&simulation, &Default::default()).is_empty());
+        // With `WhereFaster`, groups replace the chain for their own gain.
+        if policy == GroupPolicy::Never {
+            assert_eq!(simulation.chains[0].chain == chain, has_room);
+        }
+        assert!(!assign_drafters(&simulation, &Default::default()).is_empty(), "{policy:?}, {layer_count} layers");
     }
 }
 

@@ -6,7 +6,7 @@ use layerpool_planner::*;
 use layerpool_types::*;
 use std::{collections::BTreeMap, time::Instant};
 
-const DISK_BYTES_PER_SECOND: u64 = 2_000_000_000;
+pub const DISK_BYTES_PER_SECOND: u64 = 2_000_000_000;
 
 fn build_simulation(fleet: Fleet, preset: &str) -> Simulation {
     let mut simulation = Simulation::new(fleet, build_workload(preset, 6, 32_768));

@@ -1,6 +1,6 @@
 //! Repairs, fewer slots and backup copies.
 
-use crate::{placement::*, simulation::*};
+use crate::{paging::DISK_BYTES_PER_SECOND, placement::*, simulation::*};
 use layerpool_planner::*;
 use layerpool_types::*;
 use std::time::Instant;
@@ -31,11 +31,13 @@ fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize
     CurrentChain::new(chain, ChainPhase::Active)
 }
 
-#[test]
-fn a_repair_moves_little_more_than_the_lost_node_held() {
+fn check_repair_transfer_bytes(has_disk_rate: bool) {
     for preset in ["moe", "dense"] {
         for name in ["workstation-1", "desktop-0", "desktop-1", "desktop-2", "desktop-3"] {
             let mut simulation = Simulation::with_studio(preset);
+            if has_disk_rate {
+                simulation.set_disk_rate(DISK_BYTES_PER_SECOND);
+            }
             simulation.run_until_active();
             let (held_bytes, speed) =
                 (sum_held_bytes(&simulation, simulation.find_node(name)), simulation.predict_speed());
@@ -54,6 +56,16 @@ fn a_repair_moves_little_more_than_the_lost_node_held() {
             assert!(ratio <= 1.25 && simulation.history.len() == 2, "{:#?}", simulation.history);
         }
     }
+}
+
+#[test]
+fn a_repair_moves_little_more_than_the_lost_node_held() {
+    check_repair_transfer_bytes(false);
+}
+
+#[test]
+fn a_repair_moves_little_more_than_the_lost_node_held_with_measured_disks() {
+    check_repair_transfer_bytes(true);
 }
 
 #[test]
@@ -84,11 +96,13 @@ fn backups_let_the_wired_machines_continue_in_the_evening_and_the_slots_return()
     }
 }
 
-#[test]
-fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
+fn check_repair_from_backups(has_disk_rate: bool) {
     for preset in ["moe", "studio"] {
         for name in ["workstation-0", "workstation-1"] {
             let mut simulation = Simulation::with_studio(preset);
+            if has_disk_rate {
+                simulation.set_disk_rate(DISK_BYTES_PER_SECOND);
+            }
             simulation.run_until_active();
             simulation.add_standbys();
             let backups = assign_backups(simulation.get_inputs()).shards;
@@ -99,6 +113,16 @@ fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
             assert!(outcome.slot_count > 0 && outcome.transfer_bytes == 0, "{preset} without {name}: {outcome:?}");
         }
     }
+}
+
+#[test]
+fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
+    check_repair_from_backups(false);
+}
+
+#[test]
+fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer_with_measured_disks() {
+    check_repair_from_backups(true);
 }
 
 #[test]

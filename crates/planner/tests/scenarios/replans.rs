@@ -213,6 +213,7 @@ fn the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_go
         (150, true, GroupPolicy::Never, (4, 2)),
         (150, false, GroupPolicy::Never, (4, 2)),
         (20, true, GroupPolicy::WhereFaster, (0, 1)),
+        (150, true, GroupPolicy::WhereFaster, (0, 1)),
     ] {
         let mut fleet = Fleet::load_studio();
         let laptops = fleet.machines.iter_mut().filter(|machine| machine.name.starts_with("large-laptop"));
@@ -226,7 +227,7 @@ fn the_real_size_studio_serves_from_its_cables_first_and_adds_laptops_only_on_go
         }
         simulation.run_seconds(1500);
         let laptop_count = simulation.list_used_names().iter().filter(|name| name.contains("laptop")).count();
-        assert_eq!((laptop_count, simulation.history.len()), expected_counts, "{megabit_count} Mbit/s");
+        assert_eq!((laptop_count, simulation.history.len()), expected_counts, "{megabit_count} Mbit/s, {policy:?}");
     }
 }
 
@@ -283,11 +284,10 @@ fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() 
     }
 }
 
-#[test]
-fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_link_of_the_spare() {
+/// `member-1` has 20% of its speed, and the spare's uplink has a round trip of 2 s. Also returns the slow node.
+fn build_slow_stage_simulation(policy: GroupPolicy) -> (Simulation, [layerpool_types::NodeId; 1]) {
     let mut simulation = build_simulation(&["member 2 3 50 CABLE", "spare 1 3 50 CABLE"]);
-    // A group of the slow machine and the spare would be proposed before the measurement.
-    simulation.pool.group_policy = GroupPolicy::Never;
+    simulation.pool.group_policy = policy;
     simulation.set_presence("spare", false);
     simulation.run_until_active();
     simulation.set_presence("spare", true);
@@ -300,6 +300,28 @@ fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_lin
     // No layer can move between the members.
     let assigned_bytes = sum_assigned_bytes(simulation.list_stages(), simulation.find_node("member-0"));
     simulation.get_node_mut("member-0").budget_bytes = get_required_budget_bytes(assigned_bytes);
+    (simulation, slow_nodes)
+}
+
+#[test]
+fn replacement_of_a_slow_stage_is_faster_with_the_default_group_policy() {
+    let (mut simulation, slow_nodes) = build_slow_stage_simulation(GroupPolicy::WhereFaster);
+    let (mut search, slow_speed) = (SlowdownSearch::default(), simulation.predict_speed());
+    let decision = search.decide_changes(&simulation.state, 0, simulation.get_inputs(), slow_nodes.into());
+    let unmeasured_hops = decision.changes.iter().flat_map(|change| &change.unmeasured_hops);
+    for &hop in decision.stale_hops.iter().chain(unmeasured_hops) {
+        simulation.pool.hops.insert(hop, simulation.measure_hop(hop));
+    }
+    let decision = search.decide_changes(&simulation.state, 1000, simulation.get_inputs(), slow_nodes.into());
+    simulation.chains[0].chain = decision.changes[0].added[0].clone().into_chain(2, &simulation.workload);
+    let speed = simulation.predict_speed();
+    assert!(speed > 1.5 * slow_speed, "{speed} tokens/s after the replacement, {slow_speed} before it");
+}
+
+#[test]
+fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_link_of_the_spare() {
+    // A group of the slow machine and the spare would be proposed before the measurement.
+    let (mut simulation, slow_nodes) = build_slow_stage_simulation(GroupPolicy::Never);
     let mut search = SlowdownSearch::default();
     let decision = search.decide_changes(&simulation.state, 0, simulation.get_inputs(), slow_nodes.into());
     assert_eq!(decision.changes, []);

@@ -1,6 +1,6 @@
 //! Which standby chains a plan lists, and which one takes over.
 
-use crate::{placement::*, repair::fetch_backups, simulation::*};
+use crate::{paging::DISK_BYTES_PER_SECOND, placement::*, repair::fetch_backups, simulation::*};
 use layerpool_fleet::Fleet;
 use layerpool_planner::*;
 use layerpool_types::*;
@@ -26,9 +26,11 @@ fn check_standbys(simulation: &Simulation) {
     }
 }
 
-#[test]
-fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after_any_loss() {
+fn check_studio_takeovers(has_disk_rate: bool) {
     let mut simulation = Simulation::new(Fleet::load_studio(), build_workload("studio", 6, 32_768));
+    if has_disk_rate {
+        simulation.set_disk_rate(DISK_BYTES_PER_SECOND);
+    }
     simulation.run_until_active();
     let start_time = Instant::now();
     println!("{} standbys in {:?}", simulation.add_standbys(), start_time.elapsed());
@@ -56,13 +58,35 @@ fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after
 }
 
 #[test]
-fn departure_of_the_laptops_needs_no_new_standby() {
+fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after_any_loss() {
+    check_studio_takeovers(false);
+}
+
+#[test]
+fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after_any_loss_with_measured_disks() {
+    check_studio_takeovers(true);
+}
+
+fn check_standbys_after_laptop_departure(has_disk_rate: bool) {
     let mut simulation = Simulation::with_studio("moe");
+    if has_disk_rate {
+        simulation.set_disk_rate(DISK_BYTES_PER_SECOND);
+    }
     simulation.run_until_active();
     assert!(simulation.add_standbys() >= 6);
     assert_eq!(simulation.add_standbys(), 0);
     ["large-laptop", "small-laptop"].into_iter().for_each(|prefix| simulation.set_presence(prefix, false));
     assert_eq!(simulation.add_standbys(), 0);
+}
+
+#[test]
+fn departure_of_the_laptops_needs_no_new_standby() {
+    check_standbys_after_laptop_departure(false);
+}
+
+#[test]
+fn departure_of_the_laptops_needs_no_new_standby_with_measured_disks() {
+    check_standbys_after_laptop_departure(true);
 }
 
 #[test]

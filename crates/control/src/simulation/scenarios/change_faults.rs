@@ -4,7 +4,7 @@ use crate::Workload;
 use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{SESSION_COUNT, get_machine_index},
-    seeds::{assert_group_seeds_pass, assert_seeds_pass},
+    seeds::{assert_faster_group_seeds_pass, assert_group_seeds_pass, assert_seeds_pass},
     steps::{FAULTS, Fault, build_other_workload},
 };
 use layerpool_types::{Availability, ChainPhase};
@@ -136,6 +136,11 @@ fn long_stream_and_service_outlast_a_short_fault_during_any_change() {
 #[test]
 fn long_stream_and_service_outlast_a_short_fault_during_any_change_of_groups() {
     assert_group_seeds_pass(20, run_short_fault);
+}
+
+#[test]
+fn long_stream_and_service_outlast_a_short_fault_during_any_change_with_the_default_group_policy() {
+    assert_faster_group_seeds_pass(20, run_short_fault);
 }
 
 #[test]

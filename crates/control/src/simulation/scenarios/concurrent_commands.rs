@@ -6,7 +6,7 @@ use crate::{
     simulation::{
         WIRED_LINK, World, build_workload,
         machine::{LAYER_COUNT, SESSION_COUNT},
-        seeds::assert_seeds_pass,
+        seeds::{assert_faster_group_seeds_pass, assert_seeds_pass},
         steps::{FAULTS, Fault, build_host_fleet, build_other_workload, build_shorter_workload},
     },
 };
@@ -139,6 +139,11 @@ fn run_commands_and_fault(seed: u64) -> Result<(), String> {
 #[test]
 fn stream_outlasts_a_short_fault_among_three_commands() {
     assert_seeds_pass(100, run_commands_and_fault);
+}
+
+#[test]
+fn stream_outlasts_a_short_fault_among_three_commands_with_the_default_group_policy() {
+    assert_faster_group_seeds_pass(8, run_commands_and_fault);
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn stream_continues_from_disk_after_any_loss_and_returns_to_memory_with_the_mach
 }
 
 #[test]
-fn stream_returns_to_its_former_chain_although_a_new_one_would_be_faster() {
+fn former_chain_serves_again_with_a_running_stream_after_its_machine_restarts_with_a_larger_budget() {
     let mut world = start_mixture(1, &[3; 4]);
     world.wait_until(20, World::has_all_slots);
     world.run_seconds(15);

@@ -2,14 +2,17 @@
 
 use crate::commands::Request;
 use crate::simulation::{
-    machine::{FIRST_FASTER_GROUP_SEED, FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
-    seeds::{assert_defect_caught, assert_group_seeds_pass, assert_seeds_pass},
+    machine::{FIRST_MIXTURE_INDEX, LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
+    seeds::{assert_defect_caught, assert_faster_group_seeds_pass, assert_group_seeds_pass, assert_seeds_pass},
     world::{Defect, World},
 };
 use layerpool_types::Availability;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 
 const FAULT_COUNT: usize = 12;
 /// Covers a cold start's grace period, a stall timeout and the exclusion that follows it.
@@ -35,6 +38,10 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> Result<(), String> {
 }
 
 fn run_faults(seed: u64, defect: Option<Defect>, has_streams: bool) -> Result<(), String> {
+    run_world(build_random_world(seed, defect), 0, has_streams).map(drop)
+}
+
+fn build_random_world(seed: u64, defect: Option<Defect>) -> World {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     // The larger fleets run several chains.
     let machine_count: u32 =
@@ -51,7 +58,7 @@ fn run_faults(seed: u64, defect: Option<Defect>, has_streams: bool) -> Result<()
     world.ticks_per_shard = [1, 1, 20][random.random_range(0..3)];
     // Spares that have every layer are used without a grace period.
     (1..fleet.len()).filter(|_| random.random_bool(0.4)).for_each(|index| world.install_model_files(index));
-    run_world(world, 0, has_streams)
+    world
 }
 
 /// A mixture of experts on machines that hold from 10 of its 12 layers to a few more than all.
@@ -67,14 +74,15 @@ fn run_short_pool(seed: u64) -> Result<(), String> {
     world.select_mixture();
     world.run_until(RECOVERY_TIMEOUT * u32::from(random.random_bool(0.8)), World::has_recovered)?;
     world.ticks_per_shard = [1, 1, 20][random.random_range(0..3)];
-    run_world(world, FIRST_MIXTURE_INDEX, random.random())
+    run_world(world, FIRST_MIXTURE_INDEX, random.random()).map(drop)
 }
 
-fn run_world(world: World, first_model_index: u8, has_streams: bool) -> Result<(), String> {
+fn run_world(world: World, first_model_index: u8, has_streams: bool) -> Result<World, String> {
     let budgets = world.machines.iter().map(|machine| machine.budget_bytes).collect();
     let mut run =
         Run { world, first_model_index, budgets, has_lost_identity: false, restored_machine: None, log: Vec::new() };
-    run.inject_and_heal(has_streams).map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))
+    run.inject_and_heal(has_streams).map_err(|failure| format!("{failure}\n  faults: {}", run.log.join(", ")))?;
+    Ok(run.world)
 }
 
 impl Run {
@@ -325,7 +333,18 @@ fn invariants_hold_and_service_returns_with_groups() {
 
 #[test]
 fn invariants_hold_and_service_returns_where_groups_are_faster() {
-    assert_seeds_pass(30, |seed| run_faults(FIRST_FASTER_GROUP_SEED + seed, None, seed % 2 == 0));
+    let group_seed_count = AtomicU32::new(0);
+    assert_faster_group_seeds_pass(42, |seed| {
+        let mut world = build_random_world(seed, None);
+        // At full CPU speed, none of the first 30 seeds forms a group.
+        if seed % 100 >= 30 {
+            (0..world.machines.len()).for_each(|index| world.set_cpu_share(index, Some(10)));
+        }
+        let world = run_world(world, 0, seed % 2 == 0)?;
+        group_seed_count.fetch_add(u32::from(world.checker.has_committed_group()), Ordering::Relaxed);
+        Ok(())
+    });
+    assert!(group_seed_count.into_inner() > 0, "no seed committed a plan with a group");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::{
     Workload,
     simulation::{
         WIRED_LINK, World, build_workload,
-        seeds::{assert_group_seeds_pass, assert_seeds_pass},
+        seeds::{assert_faster_group_seeds_pass, assert_group_seeds_pass, assert_seeds_pass},
         steps::{FAULTS, build_host_fleet},
     },
 };
@@ -84,6 +84,11 @@ fn run_changes(seed: u64) -> Result<(), String> {
 #[test]
 fn every_chain_has_its_own_model_through_random_changes() {
     assert_seeds_pass(16, run_changes);
+}
+
+#[test]
+fn every_chain_has_its_own_model_through_random_changes_with_the_default_group_policy() {
+    assert_faster_group_seeds_pass(2, run_changes);
 }
 
 #[test]

@@ -109,14 +109,34 @@ fn late_lost_and_stale_drafts_change_no_output_and_break_no_chain() {
 
 #[test]
 fn shared_passes_change_no_output_with_experts_state_or_a_prediction_layer() {
+    let mut contended_pass_count = 0;
     for (architecture, has_prediction_layer) in [("qwen3moe", false), ("qwen35moe", false), ("deepseek4", true)] {
         let spec = SyntheticSpec { layer_count: 8, has_prediction_layer, ..SyntheticSpec::build_small(architecture) };
         let mut fixture = Fixture::from_spec(spec);
         let runs = Vec::from_iter(super::list_seeds(0..10).map(|seed| {
             fixture.has_slow_stage = seed % 10 >= 6;
-            run_with_drafter(&mut fixture, seed, seed % 2 == 1)
+            (fixture.has_slow_stage, run_with_drafter(&mut fixture, seed, seed % 2 == 1))
         }));
-        assert!(runs.iter().any(|run| run.merged_pass_count > 0), "{architecture}: {runs:?}");
+        let count_merged_passes = |has_slow_stage| -> u32 {
+            runs.iter().filter(|(is_slow, _)| *is_slow == has_slow_stage).map(|(_, run)| run.merged_pass_count).sum()
+        };
+        assert!(count_merged_passes(true) > 0, "{architecture}: {runs:?}");
+        contended_pass_count += count_merged_passes(false);
+    }
+    // Without a slow stage, chunks merge only beside `MIN_COMPETING_PROMPT_COUNT` prompts, which few seeds reach.
+    assert!(contended_pass_count > 0, "no seed without a slow stage merged chunks");
+}
+
+#[test]
+fn chunk_that_joins_a_decode_batch_changes_no_output() {
+    let mut fixture = Fixture::from_spec(SyntheticSpec { layer_count: 8, ..SyntheticSpec::build_small("qwen3moe") });
+    fixture.has_slow_stage = true;
+    // The case with `u32::MAX` verifies that `joined_chunk_count` excludes background chunks.
+    for (min_sharing_job_count, expects_join) in [(1, true), (u32::MAX, false)] {
+        fixture.min_sharing_job_count = Some(min_sharing_job_count);
+        let runs =
+            Vec::from_iter(super::list_seeds(0..3).map(|seed| run_with_drafter(&mut fixture, seed, seed % 2 == 1)));
+        assert_eq!(runs.iter().any(|run| run.joined_chunk_count > 0), expects_join, "{runs:?}");
     }
 }
 

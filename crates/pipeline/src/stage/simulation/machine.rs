@@ -116,7 +116,8 @@ impl Machine {
         let snapshot_bytes =
             model.get_snapshot_part_bytes() * profile.list_snapshot_sections(stage.get_layers(), stage.share).len();
         let resources = StageResources { model, reservation: Arc::new(()) };
-        let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
+        let mut limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
+        limits.min_sharing_job_count = fixture.min_sharing_job_count.unwrap_or(limits.min_sharing_job_count);
         let context = Arc::new(Mutex::new(Context {
             now,
             clock_increment: CLOCK_INCREMENT * if fixture.has_slow_stage && stage_index == 0 { 10 } else { 1 },
