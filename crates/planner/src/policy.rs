@@ -382,8 +382,12 @@ fn propose_reload(
 /// The best chains for `slot_count` slots on any nodes: in memory, or else with experts on disk.
 pub(crate) fn search_formation(context: &Context, slot_count: u32) -> Option<Vec<ChainLayout>> {
     let hosts = context.list_hosts(|_| true);
-    let search_paged =
-        || search_paged_chain(context, &hosts, slot_count, (context.horizon, context.movement_surcharge));
+    let search_paged = || {
+        // A pool with enough memory names its missing disk space instead.
+        let lacks_only_disk = context.can_page() && matches!(find_shortfall(context), PlacementError::Disk { .. });
+        let objective = (context.horizon, context.movement_surcharge);
+        (!lacks_only_disk).then(|| search_paged_chain(context, &hosts, slot_count, objective)).flatten()
+    };
     search_plan(context, &hosts, slot_count).or_else(|| Some(vec![search_paged()?]))
 }
 

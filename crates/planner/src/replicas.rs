@@ -222,8 +222,13 @@ fn search_faster_groups<'a>(
             (total_bytes >= capacity.get_stage_bytes(0..context.layer_count)).then(|| hosts.iter().map(add_memory))?;
         search_chain(capacity, &Vec::from_iter(hosts), SearchOptions { step_budget: 0, ..options })
     };
+    let is_replica = plain.is_some_and(|layout| layout.slot_count < context.workload.session_count);
     let plain = plain.cloned().or_else(search_larger_hosts)?;
     let grouped = search_chain_with_groups(capacity, hosts, options, &plain)?;
+    // Replicas share whole shards but not slices, so with groups the source would send one copy for each.
+    if is_replica && context.estimate_transfer_seconds(from_ref(&grouped)) > MIN_CONSIDERED_TRANSFER_SECONDS {
+        return None;
+    }
     let [full_gain, lone_gain] = [plain.slot_count, 1].map(|session_count| {
         context.predict_throughput(session_count, &grouped.stages)
             / context.predict_throughput(session_count, &plain.stages)

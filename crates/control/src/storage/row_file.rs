@@ -16,7 +16,8 @@ use std::{
 const TABLE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("control");
 /// The file is read once, so a page cache would only add to the process's memory.
 const CACHE_BYTES: usize = 64 << 10;
-const MIN_FILE_BYTES: u64 = 1 << 20;
+/// A row with the manifest of 96 layers takes a block of 256 KiB, and redb keeps up to five such blocks in use.
+const MIN_FILE_BYTES: u64 = 2 << 20;
 static ZEROS: [u8; 64 << 10] = [0; _];
 
 pub struct RowFile {
@@ -161,7 +162,7 @@ mod tests {
     fn file_keeps_its_blocks_and_its_row_while_the_row_grows_and_shrinks() {
         let directory = tempfile::tempdir().unwrap();
         let mut file = RowFile::new(directory.path().join("row.redb"));
-        let mut previous_length = 1 << 20;
+        let mut previous_length = 2 << 20;
         for (index, byte_count) in [10, 3_000_000, 10, 10, 10, 10, 500_000, 10].into_iter().enumerate() {
             let expected = vec![index as u8; byte_count];
             file.write_row(1, &expected).unwrap();
