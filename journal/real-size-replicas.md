@@ -31,6 +31,14 @@ The traffic was `testbed measure --scenarios real-chat --users 64`, with 96 time
 - **Conversations did not continue from their pages on other replicas.** Only 683 prompt tokens came from peers, and recomputation doubled the prompt work.
 - **Long prompts starved.** Two of 6,200 tokens waited for 470 and 520 s, where one alone takes 30.
 
+30 of the 96 answers without faults, and 44 of the 128 with faults, were compared with the reference, and equal it. [The causes and fixes](replica-repairs.md) correct the guess about the spares.
+
+## With groups as the default, at 1aed8977
+
+The same load on 100 such machines was stopped after 474 s, when no chain served yet. The planner had put groups into all three replicas, with other shares in each.
+Members fetch slices, which no other replica has, so the source had sent 255 GB. Replicas therefore no longer form groups if their transfer takes over two minutes.
+That rule was checked with `plan` only. The fixes for spares, moved conversations and relayed shards have not run on separate machines.
+
 ## 3,079 nodes
 
 The same machines then ran 27 nodes each, as [docs/scale.md](../docs/scale.md#separate-machines) describes, with 1,500 sessions of `synthetic:micro` and no requests.

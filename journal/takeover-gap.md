@@ -138,6 +138,6 @@ The chain was back in memory 6 s after the plan for the returned machine.
 
 In a second run, the first stage was killed. The longest gap was 7.8 s, and the rate fell from 60 tokens/s to between 38 and 46, with 5.3 GB on disk.
 Ten seconds after that takeover, the planner committed a chain with half as many bytes on disk. Its reason says that the pool has more memory, although no machine had arrived.
-The [return to memory then failed](bugs/return-to-memory-exceeds-disk.md), so the leader was not killed on these machines, and neither was a group's member.
+The [return to memory then failed](bugs/return-to-memory-exceeds-disk.md), so the leader was not killed on these machines, and neither was a group's member. All 80 answers of the two runs equal the reference.
 
 The standbys took about 12 minutes to become ready at first, and 8 after that return, in an idle cluster. [Their copies are slow](bugs/standby-copies-are-slow.md).
