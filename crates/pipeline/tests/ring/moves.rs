@@ -484,6 +484,12 @@ async fn follow_up_of_a_broken_or_overloaded_chain_reads_its_pages_on_a_replica(
         let mut cluster = Cluster::start_limited_nodes(architecture, Some(0), &mut random).await;
         let (chain, replica) = (cluster.build_chain(1, &[(0, 0), (1, 3)]), cluster.build_chain(1, &[(2, 0), (3, 5)]));
         cluster.set_page_location(&chain, &[0, 1]);
+        // A chain makes no offer until its stages are linked, so the replica answers once before it leaves the routes.
+        let _replica_stages = cluster.start_chain(&replica);
+        let probe = GenerationRequest { conversation_key: 30, ..make_request(&mut random, &[], 10, 1) };
+        collect_outcome(cluster.submit_request(0, &probe)).await;
+        let replica_route = cluster.table.borrow().routes[0];
+        cluster.table.send_modify(|table| table.routes.clear());
         let _stages = cluster.start_chain(&chain);
         let request = make_request(&mut random, &[], 700, 5);
         let output = collect_outcome(cluster.submit_request(0, &request)).await.tokens;
@@ -495,8 +501,10 @@ async fn follow_up_of_a_broken_or_overloaded_chain_reads_its_pages_on_a_replica(
             other_streams.push(cluster.submit_request(0, &other));
             other_streams.last_mut().unwrap().recv().await.unwrap();
         }
-        let _replica_stages = cluster.start_chain(&replica);
-        cluster.table.send_modify(|table| table.routes[0].is_broken = is_broken);
+        cluster.table.send_modify(|table| {
+            table.routes[0].is_broken = is_broken;
+            table.routes.push(replica_route);
+        });
         let follow_up = GenerationRequest { is_follow_up: true, ..make_request(&mut random, &history, 20, 5) };
         let outcome = collect_outcome(cluster.submit_request(0, &follow_up)).await;
         cluster.check_moved_stream(&follow_up, &outcome, 1, &[&replica]);
