@@ -180,6 +180,7 @@ the day; `docs/` has the current ones.
 - [An independent check of selections, upgrades, admission and standbys](independent-check-of-standbys.md)
 - [An independent check of drafts, session state, images and upgrades](independent-check-of-drafts-and-state.md)
 - [An independent check of added models and of the tuned scheduler and kernels](independent-check-of-added-models-and-tuning.md)
+- [An independent check of groups, experts on disk and jobs](independent-check-of-groups-experts-and-jobs.md)
 
 ## Bugs
 
