@@ -70,3 +70,18 @@ So their whole run was not much shorter than the chain's, and it used 35 to 45% 
 
 The planner treats a group as one machine with the pace of its slowest member, and adds the slowest link's delay for each exchange. For the one-thread machines with a delay of 1 ms on each link, it predicts 1.20, 1.68 and 2.32 tokens/s, against the measured 1.30, 1.48 and 1.49.
 **It is 56% too high for groups of 4,** since it knows no spread of latency or speed. It must learn those before it may choose groups.
+
+## Planned groups on 20 one-thread machines
+
+One model-run pair with default settings, on 20 shared two-core VMs with `--threads 1`, `synthetic:studio,layers=20`, a context of 8,192 and 12 requests of `real-chat`. The planner of 1aed8977 formed groups of 3, 4, 7 and 6 with unequal shares. The answers were not checked.
+
+| | caa3220e | 1aed8977 | Ratio | `plan` predicted |
+| --- | --- | --- | --- | --- |
+| Six chats, tokens/s per session | 1.49 | 1.47 | 0.98 | 2.27 |
+| The same after the first token | 1.82 | 2.08 | 1.14 | |
+| One chat, decoding | 2.16 | 4.46 | 2.07 | 3.7, with prompts |
+| First token, median; p95, s | 5.3; 21 | 6.8; 36 | 1.27; 1.7 | |
+| Histories, s | 85 | 128 | 1.5 | |
+
+**Groups double one chat, leave six as they were, and slow prompts down.** With six chats a token spends 266 ms in exchanges, against 95 alone, and computes for 120. The group of seven was up to 85% busy, and that of three 24 to 39%.
+We guess that the cost model misses the exchanges of prompt chunks, whose bytes also take these machines' second core. That was not traced.
