@@ -47,3 +47,6 @@ The repair was committed in each. Which cause the real run met is unknown.
 | A third machine, when the stage becomes a suspect | A silent peer is left out of the suspect's checks, and the repair ends the suspicion | `path_of_a_stage_that_cannot_fetch_is_published_although_its_other_end_was_frozen` |
 
 No fix was attempted. Plans wait for a suspect's checks, so further checks would change the timing of repairs, for the sake of a warning. `layerpool doctor` also tests the paths of the machine on which it runs.
+
+**Two further failures, not traced.** Each occurred once in three runs of the cluster tests, while other clusters and a compiler overloaded the same cores.
+In `source_of_a_removed_model_stays_open_while_it_supplies_the_default_model`, a request to a restarted node got no answer in 60 s. In `repeated_freezes_of_a_stage_fail_no_path`, a path was reported as blocked.

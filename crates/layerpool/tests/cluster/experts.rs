@@ -7,7 +7,11 @@ use layerpool_testbed::{
     load::{ChatClient, Outcome, RequestRecord, create_single_turn_request},
     status::ClusterStatus,
 };
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const CHAIN: &str = "[[stage]]\nnode = 'node-0'\nlayer_count = 3\n[[stage]]\nnode = 'node-1'\nlayer_count = 3\n";
@@ -59,6 +63,18 @@ async fn stream_of_a_group_outlasts_damaged_truncated_and_deleted_slices_which_a
     check_shard_repairs(GROUP).await
 }
 
+/// The complete files of node 1. Backups of the other node's layers may still be arriving.
+fn list_layer_files(cluster: &Cluster) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))? {
+        let path = entry?.path();
+        if path.extension().is_none() && fs::metadata(&path)?.len() > 5_000_000 {
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}
+
 async fn check_shard_repairs(placement: &str) -> Result<()> {
     type DamageFunction = fn(&Path, &[u8]) -> std::io::Result<()>;
     let damage_functions: [DamageFunction; 3] = [
@@ -71,12 +87,8 @@ async fn check_shard_repairs(placement: &str) -> Result<()> {
     let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
     for (seed, damage_file) in (0..).zip(damage_functions) {
         let (mut files, mut result) = (Vec::new(), None);
-        for entry in fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))? {
-            let path = entry?.path();
-            // Backups of the other node's layers may still be arriving.
-            if path.extension().is_none() && fs::metadata(&path)?.len() > 5_000_000 {
-                files.push((fs::read(&path)?, path));
-            }
+        for path in list_layer_files(&cluster)? {
+            files.push((fs::read(&path)?, path));
         }
         let observe_record = |record: &RequestRecord| {
             if record.chunk_times.len() >= 5 && result.is_none() {
@@ -87,7 +99,12 @@ async fn check_shard_repairs(placement: &str) -> Result<()> {
         result.expect("the stream has five chunks")?;
         assert_eq!(record.outcome, Outcome::Completed);
         let is_repaired = |(expected, path): &&(Vec<u8>, _)| fs::read(path).is_ok_and(|actual| actual == *expected);
-        assert!(files.iter().filter(is_repaired).count() >= 3, "damage {seed} in {placement}");
+        // A member reads its share from a slice or from a whole backup, so either can replace the other.
+        let paths = list_layer_files(&cluster)?;
+        let removed_count = files.iter().filter(|(_, path)| !paths.contains(path)).count();
+        let added_count = paths.len() + removed_count - files.len();
+        let repaired_count = files.iter().filter(is_repaired).count() + removed_count.min(added_count);
+        assert!(repaired_count >= 3, "{repaired_count} files are repaired after damage {seed} in {placement}");
         records.push(record);
     }
     verify_records(&cluster, &records).await
