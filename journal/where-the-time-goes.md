@@ -5,18 +5,18 @@
 One model-run measurement of each column, on the same 22 shared Zen 4 VMs with eight threads, 29 GB and round trips of 1 to 4 ms: `synthetic:studio`, and `testbed measure --scenarios real-chat --requests 18 --seed 7`.
 Each chain had 21 stages, and the planner formed no group. The replay is a [benchmark-only drafter](drafts-at-full-size.md) with Granite's measured errors, on the 22nd machine. caa3220e cannot run it, so no column has caa3220e with a drafter.
 
-| | caa3220e | 9e9df80f | 1aed8977 with the replay |
-| --- | --- | --- | --- |
-| **Tokens/s per session** | **0.94** | **0.89** | **1.69** |
-| 18 turns, request-seconds / 6 | 834 | 877 | 460 |
-| The pooled roofline, which is reading, s; its share | 156; 19% | Not printed | 165; 36% |
-| Six histories, s | 416 | 323 | 293 |
-| Gap between tokens, median; p99, s | 0.98; 1.22 | 1.01; 1.75 | 0.35; 1.30 |
-| First token, median; p95, s | 12.0; 130 | 10.2; 112 | 11.2; 122 |
-| A token, ms: computing; queueing; links | 768; 155; 55 | 879; 99; 56 | The counters include drafts |
-| Busy in the chats | 33% | 35% | 67% |
+| | caa3220e | 9e9df80f | 1aed8977 | 1aed8977 with the replay |
+| --- | --- | --- | --- | --- |
+| **Tokens/s per session** | **0.94** | **0.89** | **1.04** | **1.69** |
+| 18 turns, request-seconds / 6 | 834 | 877 | 752 | 460 |
+| The pooled roofline, which is reading, s; its share | 156; 19% | Not printed | 165; 22% | 165; 36% |
+| Six histories, s | 416 | 323 | 283 | 293 |
+| Gap between tokens, median; p99, s | 0.98; 1.22 | 1.01; 1.75 | 0.86; 1.40 | 0.35; 1.30 |
+| First token, median; p95, s | 12.0; 130 | 10.2; 112 | 8.8; 96 | 11.2; 122 |
+| A token, ms: computing; queueing; links | 768; 155; 55 | 879; 99; 56 | 789; 55; 48 | The counters include drafts |
+| Busy in the chats | 33% | 35% | 37% | 67% |
 
-Nine of 9e9df80f's 18 answers were compared with the reference, and equal it. All 18 with the replay equal those without, with their log-probabilities. caa3220e's were not checked.
+Nine of 9e9df80f's 18 answers were compared with the reference, and equal it. All 18 of both later runs equal those of 9e9df80f, with their log-probabilities. caa3220e's were not checked.
 
 Each machine's counters were read every 2 s. A machine has finished when it has done 99% of its computing.
 
@@ -27,7 +27,7 @@ Each machine's counters were read every 2 s. A machine has finished when it has 
 | Chats, 9e9df80f | 877 | About 170, from the next run's rates | Within 2 s | 35% | 16 Mbit/s; 1% | 65%, for the token to come round | Waiting for others |
 | Chats with the replay, d246150f | 491 | 174 | Within 3 s | 63%, of which 12% in dropped drafts | 26 Mbit/s; 1% | 37%, for the trip after a rejected draft, and for the busiest stages | Stages of five layers were up to 82% busy, and those of two 32 to 35% |
 
-- **Without a drafter, the main job is not faster.** Queueing fell from 16% to 10% of a token, and the machines computed 14% longer. One ran at 21 to 48% of its speed for most of that run.
+- **Without a drafter, the ratios are 0.95 and 1.11,** which differ by about the machines' noise. Queueing fell from 16% of a token to 10% and 6%. In the first run the machines computed 14% longer, and one ran at 21 to 48% of its speed.
 - **The engine has not become slower.** We suspected that, since an earlier pair showed the same. Twelve of these machines each ran both executables with two layers, in seven alternating rounds. The median ratio of the computing time was 1.01, both at short contexts and at 6,000 tokens. The machines themselves took 18 to 50 ms a token.
 - **Drafts give 1.8 times the rate, and 36% of the roofline.** Half would need every stage about 92% busy. Unequal machines and the trip after each rejection stand in the way.
 - **Widened Granite with its real drafter reached 34%** on 22 other machines, at 9e9df80f, and all its 18 answers equal the reference. A run without its drafter is not comparable: it had other text, in which answers looped, and repeated n-grams drafted 57% of its tokens.

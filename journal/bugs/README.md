@@ -196,6 +196,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A restored sole voter repeats the epochs that no member saw](single-machine-copy-repeats-epoch.md)
 - [A leader that can send but not receive is replaced late](slow-election-after-inbound-loss.md)
 - [A node that held a whole chain confirmed its state with itself](sole-stage-serves-stale-state.md)
+- [A shortfall of disk space prevents experts on disk](disk-shortfall-prevents-paging.md)
 - [The control state outgrew its reserved space](control-state-outgrows-reserve.md)
 - [A sole voter with a full disk silently blocked every repair](sole-voter-full-disk.md)
 - [A sole voter on an old disk repeated epochs and lost keys](sole-voter-old-disk.md)
